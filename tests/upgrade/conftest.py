@@ -9,19 +9,13 @@ from nodes import NODES, Cluster
 
 @pytest.fixture(autouse=True, scope="session")
 def history() -> None:
-    if not releases.are_available():
+    if not releases.is_available():
         pytest.skip(releases.NO_HISTORY)
 
 
-@pytest.fixture(params=[6, 5])
-def former(request: pytest.FixtureRequest) -> int:
-    """The cluster version before the upgrade."""
-    return int(request.param)
-
-
 @pytest.fixture
-def old(former: int) -> Path:
-    return releases.build({6: "0.5.0", 5: "0.4.0"}[former])
+def old() -> Path:
+    return releases.build()
 
 
 @pytest.fixture

@@ -14,8 +14,8 @@ from psycopg.conninfo import make_conninfo
 LOGS, PROJECTIONS = ["log1", "log2", "log3"], ["proj1", "proj2", "proj3"]
 NODES = LOGS + PROJECTIONS
 PATIENCE_S = 120
-#: This build's cluster version.
-NEWEST = 7
+#: The cluster versions of the previous release and of this build.
+FORMER, NEWEST = 7, 8
 Row = tuple[object, ...]
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from nodes import LOGS, NEWEST, NODES, PROJECTIONS, Cluster, refusal, succeed, until
+from nodes import FORMER, LOGS, NEWEST, NODES, PROJECTIONS, Cluster, refusal, succeed, until
 
 ROWS = "SELECT id FROM rx ORDER BY id"
 
@@ -21,7 +21,7 @@ def rise(cluster: Cluster, new: Path) -> None:
 
 
 def test_every_node_can_go_back_with_what_this_build_stored(
-    cluster: Cluster, old: Path, new: Path, former: int, tmp_path: Path
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path
 ) -> None:
     def request(name: str) -> None:
         with cluster.connect(name) as db, db.transaction():
@@ -37,7 +37,7 @@ def test_every_node_can_go_back_with_what_this_build_stored(
     until(lambda: bool(cluster.sql("SELECT 1 FROM daybook.reads WHERE length(statement) > 5000")))
     backup = tmp_path / "backup"
     succeed(new, "backup", "--config", cluster.folder, "--to", backup)
-    cluster.assert_version_stays(former)
+    cluster.assert_version_stays(FORMER)
 
     cluster.stop(*PROJECTIONS, *LOGS)
     for build in (old, new):
@@ -59,13 +59,13 @@ def test_every_node_can_go_back_with_what_this_build_stored(
 
 @pytest.mark.parametrize("fate", ["returns", "is removed"])
 def test_a_projection_that_is_down_holds_the_version(
-    cluster: Cluster, new: Path, former: int, fate: str
+    cluster: Cluster, new: Path, fate: str
 ) -> None:
     cluster.replace(new, *NODES[:-1])
     cluster.kill("proj3")
     cluster.sql("INSERT INTO rx VALUES (2)")
-    cluster.assert_version_stays(former)
-    assert f"stays in version {former} until the newer build runs on proj3." in cluster.status()
+    cluster.assert_version_stays(FORMER)
+    assert f"stays in version {FORMER} until the newer build runs on proj3." in cluster.status()
 
     if fate == "returns":
         cluster.start(new, "proj3")
@@ -128,7 +128,7 @@ def test_after_the_rise_only_this_build_can_return_on_another_disk(
 
 
 def test_the_old_release_opens_no_folder_that_this_build_made(
-    cluster: Cluster, old: Path, new: Path, former: int, tmp_path: Path
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path
 ) -> None:
     backup = tmp_path / "backup"
     succeed(old, "backup", "--config", cluster.folder, "--to", backup)
@@ -146,7 +146,7 @@ def test_the_old_release_opens_no_folder_that_this_build_made(
         assert "version" not in created.status()
 
         assert (
-            f"stays in version {former} until the newer build runs on proj3." in restored.status()
+            f"stays in version {FORMER} until the newer build runs on proj3." in restored.status()
         )
         restored.start(new, "proj3")
         until(lambda: restored.version() == NEWEST)
@@ -155,7 +155,7 @@ def test_the_old_release_opens_no_folder_that_this_build_made(
 
 
 def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
-    cluster: Cluster, old: Path, new: Path, former: int, tmp_path: Path
+    cluster: Cluster, old: Path, new: Path, tmp_path: Path
 ) -> None:
     backup = tmp_path / "backup"
     backing_up = ["backup", "--config", cluster.folder, "--to", backup]
@@ -169,10 +169,8 @@ def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
     log, store = cluster.folder / "log1", cluster.folder / "proj1"
     for folders in [(log,), (store, "--log", log), (backup, "--keys", cluster.folder)]:
         succeed(new, "verify", "--data", *folders)
-    advice = {5: "upgrade Daybook", 6: "install a newer one"}[former]
-    assert advice in refusal(old, "verify", "--data", log)
-    keys = ["--keys", cluster.folder] * (former >= 6)
-    assert "upgrade Daybook" in refusal(old, "verify", "--data", backup, *keys)
+    assert "install a newer one" in refusal(old, "verify", "--data", log)
+    assert "upgrade Daybook" in refusal(old, "verify", "--data", backup, "--keys", cluster.folder)
     with Cluster.restored(tmp_path / "copy", new, backup, cluster) as copy:
         copy.start(new, *NODES)
         copy.wait_until_whole()
@@ -186,54 +184,7 @@ def test_a_backup_goes_on_across_the_rise_and_only_this_build_verifies_it(
         assert f"cluster version {NEWEST + 1}" in refusal(new, *cluster.node_arguments(folder.name))
 
 
-@pytest.mark.parametrize("former", [5])
-def test_schemas_wait_for_the_version(cluster: Cluster, new: Path) -> None:
-    statements = [
-        "CREATE SCHEMA north",
-        "GRANT CREATE ON DATABASE daybook TO PUBLIC",
-        "REVOKE USAGE ON SCHEMA public FROM PUBLIC",
-        "ALTER SCHEMA public RENAME TO south",
-    ]
-    cluster.sql("CREATE VIEW early AS SELECT id, 'rx'::regclass::text FROM public.rx")
-    cluster.replace(new, *NODES[:-1])
-    for sql in [*statements, "DROP SCHEMA public CASCADE"]:
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="version 6"):
-            cluster.sql(sql)
-    cluster.sql("CREATE SCHEMA IF NOT EXISTS public; GRANT ALL ON SCHEMA public TO PUBLIC")
-    assert cluster.sql("SELECT id FROM rx WHERE id = 1") == [(1,)]
-    types = "SELECT DISTINCT _types FROM daybook.readers('rx', '1') WHERE certainty = 'certain'"
-    assert cluster.sql(types, NODES[-1]) == [(["integer"],)]
-
-    rise(cluster, new)
-    for sql in [*statements, "ALTER TABLE south.rx SET SCHEMA north"]:
-        cluster.sql(sql)
-    assert cluster.sql("SELECT * FROM south.early") == [(1, "north.rx")]
-    assert cluster.sql(types.replace("'rx'", "'north.rx'")) == [(["integer"],)]
-
-
-@pytest.mark.parametrize("former", [5])
-def test_formulas_and_types_wait_for_the_version(cluster: Cluster, new: Path) -> None:
-    statements = [
-        "CREATE UNIQUE INDEX ON rx (id) WHERE id > 0",
-        "CREATE INDEX ON rx ((-id))",
-        "CREATE TABLE made (n int, twice int GENERATED ALWAYS AS (n * 2) STORED)",
-        "CREATE TYPE state AS ENUM ('open')",
-        "CREATE DOMAIN dose int",
-        "CREATE TABLE copied AS SELECT * FROM rx",
-    ]
-    cluster.replace(new, *NODES[:-1])
-    for sql in statements:
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="before cluster version 6"):
-            cluster.sql(sql)
-    cluster.replace(new, NODES[-1])
-    until(lambda: cluster.version() == NEWEST)
-    for sql in statements:
-        cluster.sql(sql)
-    assert cluster.sql("SELECT * FROM copied", "proj3") == [(1,)]
-
-
-@pytest.mark.parametrize("former", [6])
-def test_a_read_of_a_diff_in_version_6_can_still_be_settled(cluster: Cluster, new: Path) -> None:
+def test_a_read_of_a_diff_before_the_rise_can_still_be_settled(cluster: Cluster, new: Path) -> None:
     position = cluster.position()
     assert cluster.sql(f"SELECT count(*) FROM diff('rx', {position}, {position})") == [(0,)]
     readers = "SELECT position FROM daybook.readers('rx', '1') WHERE statement LIKE 'SELECT count%'"

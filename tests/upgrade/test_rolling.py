@@ -1,4 +1,4 @@
-"""The upgrade from the real 0.5.0 and 0.4.0, one node at a time, under the checked load."""
+"""The upgrade from the real 0.6.0, one node at a time, under the checked load."""
 
 import itertools
 import json
@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from nodes import NEWEST, NODES, PROJECTIONS, Cluster, Row, refusal, until
+from nodes import FORMER, NEWEST, NODES, PROJECTIONS, Cluster, Row, refusal, until
 
 QUESTIONS = [
     "SELECT daybook.cluster_version()",
@@ -61,9 +61,7 @@ class Load:
         assert bench.returncode == 0, figures
 
 
-def test_one_node_at_a_time_and_back_until_the_last(
-    cluster: Cluster, old: Path, new: Path, former: int
-) -> None:
+def test_one_node_at_a_time_and_back_until_the_last(cluster: Cluster, old: Path, new: Path) -> None:
     # The application is not upgraded.
     load = Load(cluster, old)
     past: dict[int, list[list[Row]]] = {}
@@ -81,14 +79,14 @@ def test_one_node_at_a_time_and_back_until_the_last(
 
     with load.running():
         pass
-    check_the_past(former)
+    check_the_past(FORMER)
     replace(new, "proj1", "log1", "log2", "proj2", "log3")
-    check_the_past(former)
+    check_the_past(FORMER)
     replace(old, "log1", "proj1")
-    check_the_past(former)
+    check_the_past(FORMER)
     replace(new, "proj3", "proj1")
-    check_the_past(former)
-    assert f"stays in version {former} until the newer build runs on log1." in cluster.status()
+    check_the_past(FORMER)
+    assert f"stays in version {FORMER} until the newer build runs on log1." in cluster.status()
 
     # Transactions are open as the version rises.
     with load.running("round-trips"):

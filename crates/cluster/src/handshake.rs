@@ -45,6 +45,11 @@ pub enum HandshakeError {
     NotDaybook,
     #[error("its build is of cluster version {newest}, and this node needs {needed} or later")]
     TooOld { newest: ClusterVersion, needed: ClusterVersion },
+    #[error(
+        "it runs a release before 0.6.0, which cannot run beside this one; stop every node, then \
+         start them all with this build"
+    )]
+    NeedsFullStop,
     #[error("it needs cluster version {0} or later, and this build is of {NEWEST}")]
     TooNew(ClusterVersion),
     #[error("it is {name} of cluster {theirs}, and this is cluster {ours}")]
@@ -170,8 +175,11 @@ pub(crate) fn check_version(
     membership: &Membership,
     newest: ClusterVersion,
 ) -> Result<(), HandshakeError> {
-    let needed = membership.version();
-    if newest < needed { Err(HandshakeError::TooOld { newest, needed }) } else { Ok(()) }
+    match membership.version() {
+        _ if newest < ClusterVersion::OLDEST => Err(HandshakeError::NeedsFullStop),
+        needed if newest < needed => Err(HandshakeError::TooOld { newest, needed }),
+        _ => Ok(()),
+    }
 }
 
 /// Connects to the first of a host's addresses that answers.
@@ -214,10 +222,10 @@ async fn greet(membership: &Membership, socket: &mut TcpStream) -> Result<Peer, 
     if magic != MAGIC {
         return Err(HandshakeError::NotDaybook);
     }
-    // One that this build could talk to, but for the cluster's version, is told so once TLS is up.
-    let newest = frame::receive(socket, GREETING_BYTES).await?;
-    if newest < ClusterVersion::OLDEST {
-        check_version(membership, newest)?;
+    // A build from 0.4.0 on shares the later steps, so it learns there why it is refused.
+    let newest: ClusterVersion = frame::receive(socket, GREETING_BYTES).await?;
+    if newest < ClusterVersion::CORRECTED {
+        return Err(HandshakeError::NeedsFullStop);
     }
     let (theirs, name) = frame::receive(socket, GREETING_BYTES).await?;
     if theirs != ours {

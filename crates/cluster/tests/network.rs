@@ -215,7 +215,7 @@ async fn another_cluster_or_version_is_refused_by_name() {
     let mut socket = handshake::connect(&pair.config.layout().logs[0]).await.unwrap();
     socket.write_all(&greeting).await.unwrap();
     let refusal = pair.accept(&pair.load(LOG)).await.err().unwrap();
-    assert!(matches!(refusal, HandshakeError::TooOld { newest, .. } if newest.0 == 3));
+    assert!(matches!(refusal, HandshakeError::NeedsFullStop));
 }
 
 #[tokio::test]

@@ -48,9 +48,13 @@ pub const SCHEMA: &[u8] = b"\0\0\0\0schema";
 /// The [`crate::ClusterVersion`], as one byte. It only rises.
 pub const VERSION: &[u8] = b"\0\0\0\0version";
 
-/// The position at which the cluster version became 6, as [`horizon_value`] writes one. The entry that
-/// raises it from 6 writes this, since the horizon may pass that version of [`VERSION`].
+/// The position at which the cluster version reached 6, as [`horizon_value`] writes one. The entry
+/// that next raises the version writes this, since the horizon may pass the old value of [`VERSION`].
+/// Until then it is missing, and the position is that of [`VERSION`] itself.
 pub const SIXTH_SINCE: &[u8] = b"\0\0\0\0sixth";
+
+/// The position at which the cluster version reached 7. It is kept as [`SIXTH_SINCE`] is.
+pub const SEVENTH_SINCE: &[u8] = b"\0\0\0\0seventh";
 
 pub fn horizon_value(horizon: Position) -> [u8; 8] {
     horizon.get().to_be_bytes()

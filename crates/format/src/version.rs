@@ -18,17 +18,16 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(3);
     /// The first to give the answers of 0.4.0, which corrected some at every position.
     pub const CORRECTED: Self = Self(5);
-    /// The oldest in which this build can run. It raises an older log to this before it serves.
-    pub const OLDEST: Self = Self(5);
-    /// The first with the stored formats and answers of 0.5.0. Before it, a build stores only what
-    /// 0.4.0 can read, and gives 0.4.0's answer or refuses.
+    /// The first with the stored formats and answers of 0.5.0.
     pub const SIXTH: Self = Self(6);
-    /// The first with the stored formats and messages of 0.6.0. Before it, a build stores only what
-    /// 0.5.0 can read.
+    /// The first with the stored formats and messages of 0.6.0.
     pub const SEVENTH: Self = Self(7);
     /// The first with the stored formats and messages of 0.7.0. Before it, a build stores only what
     /// 0.6.0 can read, and refuses the features that need more.
     pub const EIGHTH: Self = Self(8);
+    /// The oldest in which this build serves, and whose build may run beside it. It opens an older
+    /// log too, and raises that to this version before it takes a client.
+    pub const OLDEST: Self = Self::SEVENTH;
     /// A new cluster starts in this one.
     pub const NEWEST: Self = Self::EIGHTH;
 

@@ -20,7 +20,6 @@ mod incarnations;
 mod mend;
 mod message;
 mod offline;
-mod older_peer;
 mod others;
 mod quarantine;
 mod raft;

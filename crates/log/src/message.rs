@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::pull::{Piece, Pull, WantedEntries};
-use daybook_format::{
-    Batch, ClusterVersion, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip,
-};
+use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
 use serde::{Deserialize, Serialize};
 
 use crate::Floor;
@@ -23,17 +21,6 @@ impl PeerMessage {
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
         matches!(self.0, Message::Pull(_) | Message::Piece(_))
-    }
-
-    /// The version that its receiver's build must support, unless every build knows it.
-    pub fn since(&self) -> Option<ClusterVersion> {
-        let is_seventh = matches!(
-            self.0,
-            Message::AskHolding(_)
-                | Message::Holding(_)
-                | Message::Raft { says: Says::AskPledge(_) | Says::Pledge { .. }, .. }
-        );
-        is_seventh.then_some(ClusterVersion::SEVENTH)
     }
 
     /// The position, if it tells a follower that the leader cannot vouch for one.
@@ -103,8 +90,7 @@ pub(crate) enum Says {
     Outdated,
     /// My log has named a later incarnation of you than this one, and that one is silent.
     Retired(Incarnation),
-    /// From the leader: nothing can commit while this incarnation of you stays confirmed and lacks
-    /// my last incarnation entry. It stands in for a pledge while one of the two runs 0.5.0.
+    /// Ignored, since a pledge does its work. 0.6.0 may still send it, and later variants keep their numbers.
     InTheWay(Incarnation),
     /// From the leader: stand for election now, if your log ends at `last` as mine does.
     TakeOver {

@@ -10,12 +10,12 @@ use daybook_archive::{ArchiveError, Keyring, Place, Settings};
 use daybook_cluster::{KeyFile, Membership};
 use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterVersion, LogId, Position, Tip};
+use daybook_format::{LogId, Position, Tip};
 use daybook_lock::Mutex;
 use daybook_log::{Floor, Trim};
 use daybook_proof::{Entries, EntriesError, Frontier};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 
 use crate::NodeError;
 use crate::process::{Priority, spawn_worker};
@@ -77,7 +77,6 @@ impl Access for Places {
 pub(crate) struct Trimming {
     pub shelves: Arc<Shelves<Places>>,
     trimmer: Trimmer<Places>,
-    version: watch::Receiver<ClusterVersion>,
     /// The replica's floor and commit point.
     standing: Mutex<(Option<Arc<Floor>>, Position)>,
     /// See [`daybook_proof::Keeper::spared`].
@@ -94,9 +93,9 @@ impl Trimming {
         let places = Places::new(membership)?;
         let key = Some(membership.first_config().checkpoint_key.0);
         let shelves = Arc::new(Shelves::new(places, membership.cluster(), key, id.index()));
-        let (trimmer, version) = (Trimmer::new(shelves.clone(), disk), membership.watch_version());
+        let trimmer = Trimmer::new(shelves.clone(), disk);
         let (standing, spared, problem) = Default::default();
-        Ok(Arc::new(Self { shelves, trimmer, version, standing, spared, problem }))
+        Ok(Arc::new(Self { shelves, trimmer, standing, spared, problem }))
     }
 
     pub fn start(
@@ -119,8 +118,7 @@ impl Trimming {
         loop {
             let (floor, commit) = self.standing.lock().clone();
             // A log that cannot answer yet is ordinary, and it reports its own damage.
-            let has_more = *self.version.borrow() >= ClusterVersion::SIXTH
-                && self.trimmer.search(log, floor.as_deref(), commit).is_ok()
+            let has_more = self.trimmer.search(log, floor.as_deref(), commit).is_ok()
                 && self.trimmer.watch().searched < commit;
             if !has_more {
                 std::thread::sleep(LOOK_GAP);

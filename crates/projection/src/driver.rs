@@ -7,7 +7,7 @@ use std::time::Duration;
 use daybook_fetch::Block;
 use daybook_format::parts::Part;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
-use daybook_format::{ClusterVersion, LogId, Position, Time, Tip};
+use daybook_format::{LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
 use daybook_store::{Store, StoreError, View};
 
@@ -252,11 +252,7 @@ impl Projection {
 
     fn tick(&self, now: Time, effects: &mut Vec<Effect>) {
         let shared = &*self.0;
-        let (version, mut desk) = (shared.host.cluster_version(), shared.desk.lock());
-        desk.link().may_send_ahead = version >= ClusterVersion::SIXTH;
-        desk.reports_applied = version >= ClusterVersion::SEVENTH;
-        desk.expire(now);
-        drop(desk);
+        shared.desk.lock().expire(now);
         if self.failure().is_none() {
             let mut feed = shared.feed.lock();
             feed.tick(shared, now, effects);

@@ -57,8 +57,8 @@ impl Engine {
         self.0.is_upgraded()
     }
 
-    /// Brings an older release's log to this one's version. That needs only a quorum of log
-    /// replicas, since an older member can no longer connect.
+    /// Brings an older release's log to [`ClusterVersion::OLDEST`]. That needs only a quorum of log
+    /// replicas, since a member whose build lacks that version can no longer connect.
     pub(crate) async fn upgrade(&self) {
         while !self.is_upgraded() {
             if self.0.projection.status().state == State::Serving
@@ -131,11 +131,18 @@ impl Engine {
             self.0.writer.mend_catalog(&mut txn, &replay)?;
             daybook_read_log::claim_earlier_folders(&mut txn, &self.0.options.projections)?;
         }
-        if let Some(sixth) =
-            txn.get(key::VERSION)?.filter(|it| *it.value == [ClusterVersion::SIXTH.0])
-        {
-            let since = key::horizon_value(sixth.position).to_vec();
-            txn.put(key::SIXTH_SINCE.to_vec(), since).map_err(write_error)?;
+        // Old records of reads are judged by when these versions began. A log may have skipped one.
+        let (old, risen_at) = (version_at(&txn)?, txn.get(key::VERSION)?.map(|it| it.position));
+        for (began, since) in [
+            (ClusterVersion::SIXTH, key::SIXTH_SINCE),
+            (ClusterVersion::SEVENTH, key::SEVENTH_SINCE),
+        ] {
+            if let Some(position) = risen_at.filter(|_| old >= began)
+                && txn.get(since)?.is_none()
+            {
+                txn.put(since.to_vec(), key::horizon_value(position).to_vec())
+                    .map_err(write_error)?;
+            }
         }
         txn.put(key::VERSION.to_vec(), vec![version.0]).map_err(write_error)?;
         // So that no transaction or plan of the old version is used past this entry.

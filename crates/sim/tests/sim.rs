@@ -16,7 +16,6 @@ const SCENARIO_SEEDS: u64 = 5;
 /// Paths that those seeds never reach.
 const UNREACHED: &[&str] = &[
     "log-hole-left-to-peers",
-    "log-obstacle-redrawn",
     "reads-dropped-from-table",
     "run-mended",
     "store-survey-paused",

@@ -185,7 +185,7 @@ async fn a_stored_backup_goes_on_encrypted_and_its_lost_parts_are_written_again(
         cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
         let has_risen = || {
             cluster.printed().into_iter().any(|(path, text)| {
-                path.ends_with("log1.log") && text.contains("has risen version=7")
+                path.ends_with("log1.log") && text.contains("has risen version=8")
             })
         };
         let is_encrypted = record.join(ARCHIVED).exists();

@@ -20,23 +20,28 @@ pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
     if !edition.is_corrected() {
         return Ok(Position::ORIGIN);
     }
-    if let Some(since) = snapshot.get(key::SIXTH_SINCE)?.and_then(|it| key::horizon_from(&it.value))
-    {
-        return Ok(since);
-    }
-    let has_risen =
-        |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= ClusterVersion::SIXTH);
-    let rise = snapshot.get(key::VERSION)?.filter(|found| has_risen(&found.value));
-    Ok(rise.map_or(snapshot.position().next(), |found| found.position))
+    let since = reached_at(snapshot, ClusterVersion::SIXTH, key::SIXTH_SINCE)?;
+    Ok(since.unwrap_or(snapshot.position().next()))
 }
 
 /// A refusal in an earlier entry may be 0.5.0's of a `FETCH`, which has no statement. Until the
 /// version has risen, this is the origin, so that both releases give one answer.
 pub fn fetches_named_at(snapshot: &Snapshot) -> Result<Position> {
-    let has_risen =
-        |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= ClusterVersion::SEVENTH);
-    let rise = snapshot.get(key::VERSION)?.filter(|found| has_risen(&found.value));
-    Ok(rise.map_or(Position::ORIGIN, |found| found.position))
+    let since = reached_at(snapshot, ClusterVersion::SEVENTH, key::SEVENTH_SINCE)?;
+    Ok(since.unwrap_or(Position::ORIGIN))
+}
+
+/// The entry that took the cluster to `version` or beyond. Later rises keep it under the key `since`.
+fn reached_at(
+    snapshot: &Snapshot,
+    version: ClusterVersion,
+    since: &[u8],
+) -> Result<Option<Position>> {
+    if let Some(kept) = snapshot.get(since)? {
+        return Ok(key::horizon_from(&kept.value));
+    }
+    let has_risen = |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= version);
+    Ok(snapshot.get(key::VERSION)?.filter(|it| has_risen(&it.value)).map(|it| it.position))
 }
 
 /// Whether the statement, or a view beneath it, has the name of either.

@@ -11,7 +11,6 @@ use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Tip};
 use super::election::Voter;
 use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
-use super::streak::Streak;
 use crate::ClientId;
 use crate::core::{Core, Latencies, Member};
 use crate::message::{Ack, Says};
@@ -41,9 +40,6 @@ pub struct Leader {
     /// The last incarnation entry, and the first round to announce it.
     incarnations_at: Position,
     incarnations_round: u64,
-    obstructed: Streak,
-    /// Once that has lasted, the round that every replica must answer before any makes way.
-    clearing_round: Option<u64>,
     /// When to ask for pledges, if they are needed.
     pledges_due: Time,
     /// What happens now is announced in this round or a later one.
@@ -89,8 +85,6 @@ impl Leader {
             is_informed: false,
             incarnations_at: last.next(),
             incarnations_round: 1,
-            obstructed: Streak::default(),
-            clearing_round: None,
             pledges_due: now,
             round: 1,
             is_round_sent: false,
@@ -387,42 +381,6 @@ impl Leader {
             reached("log-pledge-taken");
             report.pledged = report.pledged.max(at);
         }
-    }
-
-    /// The confirmed replicas that do not back the last incarnation entry, if a majority holds it and
-    /// all the rest have answered its announcement. That lasts only with 0.5.0, which gives no pledge.
-    fn unassured<'a>(&'a self, core: &Core) -> Option<impl Iterator<Item = Report> + use<'a>> {
-        let answered =
-            |it: &Report| self.backs_incarnations(it) || it.round >= self.incarnations_round;
-        (self.are_incarnations_held(core)
-            && self.reports(core).filter(answered).count() == core.config.replicas)
-            .then(|| {
-                self.reports(core)
-                    .filter(move |it| !self.backs_incarnations(it) && it.member.confirmed)
-            })
-    }
-
-    /// The replicas that alone have kept the last incarnation entry from committing for some time,
-    /// as a full or hung disk does. With new incarnations they would be unconfirmed, and not in its way.
-    /// None is named if that would leave fewer replicas confirmed, and so less able to outlive a leader.
-    pub fn obstacles(&mut self, core: &Core) -> Vec<Member> {
-        let (now, limit) = (core.now.time, core.config.timing.election * 2);
-        let is_waiting = core.storage.commit() < self.incarnations_at
-            && self.reports(core).all(|it| now.since(it.heard_at) < Self::patience(core));
-        let unassured = is_waiting.then(|| self.unassured(core)).flatten();
-        let mut members: Vec<_> = unassured.into_iter().flatten().map(|it| it.member).collect();
-        let gains = |it: &Report| it.durable >= self.incarnations_at && !core.counts(it.member);
-        if members.len() > self.reports(core).filter(gains).count() {
-            members.clear();
-        }
-        if self.obstructed.reaches(limit, now, !members.is_empty()) && self.clearing_round.is_none()
-        {
-            self.clearing_round = Some(self.fresh_round());
-        }
-        // If another replica has just died, they may be needed for a quorum as they are.
-        let answered = self.reports(core).map(|it| it.round).min();
-        let ended = self.clearing_round.take_if(|it| members.is_empty() || Some(*it) <= answered);
-        if ended.is_some() { members } else { Vec::new() }
     }
 
     /// Raft's read index (Ongaro's thesis, section 6.4). A quorum that answers a round sent after

@@ -35,7 +35,7 @@ use rand::Rng;
 
 pub use leader::Leader;
 
-use crate::core::{Core, Latencies, Member, ignores_incarnations, is_clearly_slower};
+use crate::core::{Core, Latencies, ignores_incarnations, is_clearly_slower};
 use crate::hard_state::HardState;
 use crate::message::{Holding, Ping, Says};
 use crate::serve::{Bequest, KeyTable};
@@ -179,9 +179,6 @@ impl Raft {
                 self.election.take_reply(core, (from, incarnation), is_current, reply)
             }
             Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
-            Says::InTheWay(named) if is_current && named == core.me.incarnation => {
-                self.make_way(core)
-            }
             // A deposed leader must not be acknowledged, or it could commit over its successor.
             // Telling it spares its clients the wait for check-quorum.
             Says::Append(_) if !is_current => core.say(from, Says::Outdated),
@@ -378,14 +375,6 @@ impl Raft {
         }
     }
 
-    /// Gives up its confirmation, which a later quorum may miss. So a disk that is only slow does not.
-    fn make_way(&mut self, core: &mut Core) {
-        if !core.storage.can_write(core.now.time) {
-            reached("log-obstacle-redrawn");
-            self.redraw(core);
-        }
-    }
-
     /// Starts again as a new, unconfirmed incarnation.
     fn redraw(&mut self, core: &mut Core) {
         reached("log-incarnation-redrawn");
@@ -412,11 +401,6 @@ impl Raft {
         }
         if self.leader.as_mut().is_some_and(|leader| !leader.advance(core, self.is_retiring)) {
             self.resign(core);
-        }
-        for Member { id, incarnation, .. } in
-            self.leader.as_mut().map(|it| it.obstacles(core)).unwrap_or_default()
-        {
-            core.say(id, Says::InTheWay(incarnation));
         }
         Latencies::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
         self.observed.advance(core, self.leader.is_some());

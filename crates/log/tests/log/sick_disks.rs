@@ -16,7 +16,7 @@ pub fn fill(cluster: &mut Cluster, machine: usize) {
     });
 }
 
-pub fn hang(cluster: &mut Cluster, machine: usize) {
+fn hang(cluster: &mut Cluster, machine: usize) {
     cluster.machines[machine].write_ms = HUNG_MS;
     cluster.run(100);
 }

@@ -347,7 +347,7 @@ fn a_replica_is_not_relied_on_while_streams_name_its_earlier_life() {
 #[test]
 fn an_older_build_is_named_and_not_called_unsound() {
     let mut survey = healthy();
-    survey.nodes.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.build_version = 0);
+    survey.nodes.iter_mut().flat_map(|it| &mut it.process).for_each(|it| it.build_version = 6);
     leaders_report(&mut survey).sound.clear();
-    assert!(matches!(&wrongs(&survey)[..], [only] if only.starts_with("An older build")));
+    assert!(matches!(&wrongs(&survey)[..], [only] if only.starts_with("A release before 0.6.0")));
 }

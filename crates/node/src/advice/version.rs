@@ -20,10 +20,12 @@ pub(super) fn older_builds(survey: &Survey) -> Option<Advice> {
     (!older.is_empty()).then(|| {
         advice(
             format!(
-                "An older build, whose soundness this one cannot judge, runs on {}.",
+                "A release before 0.6.0 runs on {}. This build cannot run beside it, or judge its \
+                 soundness.",
                 list(&older)
             ),
-            "Use that build's `daybook status`. To upgrade, stop every node, then start them all.",
+            "To upgrade, stop every node, then start them all with this build. Until then, use that \
+             release's `daybook status`.",
         )
     })
 }
@@ -31,11 +33,7 @@ pub(super) fn older_builds(survey: &Survey) -> Option<Advice> {
 /// The version in force, if a projection that serves can say.
 fn cluster_version(survey: &Survey) -> Option<ClusterVersion> {
     let serving = survey.nodes.iter().filter(|node| node.is_serving());
-    // One of 0.4.0 does not report it, but serves in one version only.
-    let of_build = |node: &Report| Some(node.process.as_ref()?.build_version);
-    let versions =
-        serving.filter_map(|node| node.projection()?.cluster_version.or_else(|| of_build(node)));
-    versions.max().map(ClusterVersion)
+    serving.filter_map(|node| node.projection()?.cluster_version).max().map(ClusterVersion)
 }
 
 /// Names the members that keep the version from rising, or that it has left behind.

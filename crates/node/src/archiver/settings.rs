@@ -69,8 +69,8 @@ pub async fn store(
     loop {
         let mut txn = attempts.begin_fresh(Position::ORIGIN).await?;
         let version = txn.get(key::VERSION)?.map(|it| ClusterVersion::decode(&it.value));
-        if version.transpose()? < Some(ClusterVersion::SIXTH) {
-            Err("the cluster is not yet at version 6")?;
+        if version.transpose()? < Some(ClusterVersion::OLDEST) {
+            Err("this projection is waiting for the log to take the upgrade")?;
         }
         // The operator's list of members may be old.
         if change.new.places.is_empty() && membership.roster().has_caches() {

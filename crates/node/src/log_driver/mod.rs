@@ -19,10 +19,10 @@ use daybook_archive::tail::Watch;
 use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, LONGEST_DRAIN, OWN_WAIT_LIMIT, Query};
-use daybook_format::{ClusterVersion, LogId, Position};
+use daybook_format::{LogId, Position};
 use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::driver::{Condition, Driver};
@@ -48,7 +48,6 @@ async fn ask(inbox: Arc<Inbox>, query: Query) -> Option<Answer> {
 pub(crate) struct LogHandle {
     inbox: Arc<Inbox>,
     marker: Option<KeptMarker>,
-    version: watch::Receiver<ClusterVersion>,
     pub tree: Arc<TreeGauges>,
     pub trimming: Arc<Trimming>,
 }
@@ -85,13 +84,7 @@ impl LogHandle {
         let driver =
             async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
         Ok((
-            Self {
-                inbox,
-                version: membership.watch_version(),
-                marker: marker.folder.and_then(KeptMarker::find),
-                tree,
-                trimming,
-            },
+            Self { inbox, marker: marker.folder.and_then(KeptMarker::find), tree, trimming },
             tokio::spawn(driver),
         ))
     }
@@ -147,8 +140,7 @@ impl LogHandle {
                     .quorum_round_trip
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
-                doubted_witness: *self.version.borrow() >= ClusterVersion::SIXTH
-                    && !self.inbox.witness.is_sound(),
+                doubted_witness: !self.inbox.witness.is_sound(),
                 slow_disk: status.is_disk_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
                 clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),

@@ -45,12 +45,7 @@ impl Letter {
 
     fn send(&self, network: &Network) {
         match self {
-            Self::Peer(to, message) => {
-                let to = Peer::Log(*to);
-                if message.since().is_none_or(|version| network.supports(to, version)) {
-                    network.send(to, self.lane(), message);
-                }
-            }
+            Self::Peer(to, message) => network.send(Peer::Log(*to), self.lane(), message),
             Self::Projection(to, message) => {
                 network.send(Peer::Projection(*to), self.lane(), message)
             }

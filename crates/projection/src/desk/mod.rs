@@ -78,8 +78,6 @@ pub(crate) struct Desk {
     woken: bool,
     pub conflicts: u64,
     pub large_entry: LargeEntry,
-    /// Whether the cluster's version has [`ToLog::Pace`].
-    pub reports_applied: bool,
 }
 
 impl Desk {
@@ -113,7 +111,6 @@ impl Desk {
             woken: false,
             conflicts: 0,
             large_entry: LargeEntry::default(),
-            reports_applied: false,
         }
     }
 
@@ -289,7 +286,7 @@ impl Desk {
             let leader = self.leader().filter(|_| !self.commit_points.is_searching(now));
             let asked = (0..self.logs).map(LogId).filter(|&log| leader.is_none_or(|to| to == log));
             effects.extend(asked.map(|log| Effect::ToLog(log, ToLog::AskCommit { ask })));
-            if self.reports_applied && self.state == State::Serving {
+            if self.state == State::Serving {
                 let report = ToLog::Pace { applied };
                 effects.extend(self.leader().map(|log| Effect::ToLog(log, report)));
             }

@@ -30,8 +30,6 @@ pub(crate) struct CatchUp {
     /// Set when part of a parcel is lost. An entry that is gathered outlasts its source, but costs
     /// more round trips.
     wants_offers: bool,
-    /// Whether the cluster's version has [`ToLog::PullOffers`].
-    pub knows_offers: bool,
     /// The fetch has stopped at this, until the entries before it have been applied.
     offer: Option<(LogId, Offer)>,
 }
@@ -63,7 +61,6 @@ impl CatchUp {
             packed: Packed::default(),
             is_store_full,
             wants_offers: false,
-            knows_offers: false,
             offer: None,
         }
     }
@@ -166,8 +163,7 @@ impl CatchUp {
             self.fetch.advance(now, wanted, Demand { sources, least_rate, has_room });
             self.wants_offers |= in_hand >= self.fetch.partial_bytes() + LOST_BYTES;
         }
-        let message =
-            if self.wants_offers && self.knows_offers { ToLog::PullOffers } else { ToLog::Pull };
+        let message = if self.wants_offers { ToLog::PullOffers } else { ToLog::Pull };
         effects.extend(self.fetch.pulls().map(|(to, pull)| Effect::ToLog(to, message(pull))));
     }
 }

@@ -11,9 +11,7 @@ use std::time::Duration;
 use daybook_format::parts::Offer;
 use daybook_format::probe::reached;
 use daybook_format::protocol::{Query, Stretch, ToLog};
-use daybook_format::{
-    Batch, ClusterVersion, Header, LogId, MAX_BODY_BYTES, Position, Time, Tip, codec::Decoder,
-};
+use daybook_format::{Batch, Header, LogId, MAX_BODY_BYTES, Position, Time, Tip, codec::Decoder};
 use daybook_lock::Mutex;
 use daybook_store::Store;
 
@@ -78,8 +76,6 @@ impl Feed {
         };
         self.backlog.lock().note_cluster(leader, distance).advance(now, effects);
         let is_full = self.is_held || self.store(shared).is_full();
-        self.catch_up.lock().knows_offers =
-            shared.host.cluster_version() >= ClusterVersion::SEVENTH;
         self.catch_up.lock().note_store(is_full).advance(now, effects);
         if is_full {
             self.source.heard(now, commit, commit);
@@ -147,10 +143,7 @@ impl Feed {
         // The feed's first entries will be applied after those that have been fetched.
         let (after, round_trip) = (catch_up.fetched(), catch_up.round_trip());
         let after = self.backlog.lock().end_to_report().map_or(after, |end| end.max(after));
-        let follow = match shared.host.cluster_version() >= ClusterVersion::SIXTH {
-            true => ToLog::FollowOffers { feed, after, round_trip },
-            false => ToLog::Follow { feed, after, round_trip },
-        };
+        let follow = ToLog::FollowOffers { feed, after, round_trip };
         effects.push(Effect::ToLog(self.source.current(), follow));
         (self.reported_at, self.unreported_bytes) = (now, 0);
     }

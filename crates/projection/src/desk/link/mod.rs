@@ -58,8 +58,6 @@ pub(crate) struct Link {
     pub patience: Duration,
     /// The latest [`RoundTrip::distance`].
     pub distance: Option<Duration>,
-    /// Whether the cluster's version lets a long proposal go ahead.
-    pub may_send_ahead: bool,
     /// When the leader was last at work on a large entry, behind which proposals commit late.
     pub held_up_at: Time,
     long_bytes: usize,
@@ -82,7 +80,6 @@ impl Link {
             open_sent: None,
             patience: RoundTrip::default().patience(),
             distance: None,
-            may_send_ahead: false,
             held_up_at: Time::default(),
             long_bytes: config.long_proposal_bytes,
             next_number: 1,
@@ -114,7 +111,7 @@ impl Link {
         proposal.sequence = self.number();
         // The members of a group must be judged in the order in which they ran.
         let keeps_order = ack == Ack::Urgently || !proposal.reads.speculative.is_empty();
-        if proposal.body.len() >= self.long_bytes && self.may_send_ahead && !keeps_order {
+        if proposal.body.len() >= self.long_bytes && !keeps_order {
             proposal.place.into_iter().for_each(|place| self.places.pin(place));
             self.ahead.push(Long::new(proposal.sequence, &proposal, ack, waiter));
             return reply;

@@ -130,7 +130,6 @@ fn long(link: &mut Link, place: Option<u64>) -> (Proposal, Reply<Verdict>) {
     let (reads, rebases) = Default::default();
     let body = (0..3 << 20).map(|at| (at % 251) as u8).collect();
     let proposal = Proposal { sequence: 1, snapshot: OPENED_AT, place, reads, rebases, body };
-    link.may_send_ahead = true;
     (proposal.clone(), link.propose(proposal, Ack::OnApply, Time(100)))
 }
 
