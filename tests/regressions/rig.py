@@ -29,12 +29,12 @@ _claims: dict[int, socket.socket] = {}
 MODES = ("default", "synced")
 
 
-def claim_ports(base: int) -> socket.socket | None:
-    """A named socket, which keeps other tests off 200 free ports while it is open."""
+def claim_ports(base: int, count: int = PORTS) -> socket.socket | None:
+    """A named socket, which keeps other tests off some free ports while it is open."""
     claim = socket.socket(socket.AF_UNIX)
     try:
         claim.bind(f"\0daybook-repro-{base}")
-        for port in range(base, base + PORTS):
+        for port in range(base, base + count):
             with socket.socket() as probe:
                 # As a node does, so that a port that was lately used counts as free.
                 probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

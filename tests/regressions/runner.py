@@ -45,10 +45,8 @@ class Script:
     #: It may take gigabytes of memory.
     runs_alone: bool
 
-    def old_releases(self) -> dict[str, str]:
-        """The versions that it uses, by their variables."""
-        variables = {it.variable: version for version, it in releases.RELEASES.items()}
-        return {name: version for name, version in variables.items() if name in self.text}
+    def runs_previous_release(self) -> bool:
+        return releases.VARIABLE in self.text
 
     def is_long(self) -> bool:
         return "Takes minutes" in self.text
@@ -117,7 +115,8 @@ def execute(script: Script, env: dict[str, str], is_debug: bool) -> tuple[Outcom
 
 
 def is_as_expected(script: Script, env: dict[str, str], judges_timed: bool, is_debug: bool) -> bool:
-    env = env | {name: str(releases.build(it)) for name, it in script.old_releases().items()}
+    if script.runs_previous_release():
+        env = env | {releases.VARIABLE: str(releases.build())}
     started = time.monotonic()
     outcome, text = execute(script, env, is_debug)
     expected = Outcome.SHOWS if script.expected and "CONTROL" not in env else Outcome.PASSES
@@ -148,8 +147,8 @@ def main() -> int:
     if not options.controls:
         del env["CONTROL"]
     chosen = len(scripts)
-    if not releases.are_available():
-        for script in [it for it in scripts if it.old_releases().keys() - env.keys()]:
+    if not releases.is_available():
+        for script in [it for it in scripts if it.runs_previous_release()]:
             print(f"skipped {script.name}: {releases.NO_HISTORY}")
             scripts.remove(script)
     for script in [it for it in scripts if it.unmet_need()]:
@@ -157,8 +156,8 @@ def main() -> int:
         scripts.remove(script)
     if options.all and len(scripts) < chosen:
         sys.exit("--all may skip no script")
-    # The others need not wait while an old release is built, nor for a long one at the end.
-    scripts.sort(key=lambda it: (bool(it.old_releases()), not it.is_long()))
+    # The others need not wait while that release is built, nor for a long one at the end.
+    scripts.sort(key=lambda it: (it.runs_previous_release(), not it.is_long()))
 
     judges_timed, results = options.all or bool(options.names), list[bool]()
     for group, jobs in [

@@ -10,7 +10,7 @@ import rig
 from rig import Cluster, daybook, wait_for
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, FIFTH = rig.DAYBOOK, os.environ.get("DAYBOOK_FIFTH", "")
+NEW, SIXTH = rig.DAYBOOK, os.environ.get("DAYBOOK_SIXTH", "")
 SHIM = r"""
 #define _GNU_SOURCE
 #include <errno.h>
@@ -64,7 +64,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t n, off64_t at) {
 
 
 class Sick(Cluster):
-    #: The nodes that run 0.5.0.
+    #: The nodes that run 0.6.0.
     old: frozenset[str] = frozenset()
 
     def faults(self, name: str) -> Path:
@@ -76,7 +76,7 @@ class Sick(Cluster):
             build = ["cc", "-shared", "-fPIC", "-o", str(shim), "-xc", "-"]
             subprocess.run(build, input=SHIM, text=True, check=True)
         for name in names:
-            tool, rig.DAYBOOK = rig.DAYBOOK, FIFTH if name in self.old else NEW
+            tool, rig.DAYBOOK = rig.DAYBOOK, SIXTH if name in self.old else NEW
             super().start(name, LD_PRELOAD=str(shim), FAULTS=str(self.faults(name)), **env)
             rig.DAYBOOK = tool
 
@@ -106,7 +106,3 @@ class Sick(Cluster):
         except TimeoutError:
             print(daybook("status", "--config", self.config).stdout)
             return False
-
-
-def all_old(c: Sick) -> None:
-    c.old = frozenset(c.ports)

@@ -6,8 +6,8 @@ Expected: 42501 for such views, and the past of one that only gained a column. C
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 RELEASED = "SELECT FROM released r WHERE r.id = l.id"
@@ -21,25 +21,25 @@ VIEWS = {
 DEFINE = ";".join(f"CREATE OR REPLACE VIEW {name} AS {sql}" for name, sql in VIEWS.items())
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(f"""CREATE TABLE labs (id int PRIMARY KEY); INSERT INTO labs VALUES (1), (2);
+            CREATE TABLE released (id int); INSERT INTO released VALUES (2);
+            CREATE TABLE consent (id int); INSERT INTO consent VALUES (2);
+            CREATE VIEW flagged AS SELECT id, true AS shown FROM labs; {DEFINE};
+            CREATE ROLE reader LOGIN PASSWORD 'pw'; GRANT SELECT ON {", ".join(VIEWS)} TO reader""")
+        db.execute("""ALTER TABLE labs ADD site int; ALTER TABLE released ADD site int;
+            ALTER TABLE released ADD shown bool; ALTER TABLE consent ADD site int;
+            ALTER TABLE consent ADD shown bool; UPDATE consent SET site = 1""")
+        then = db.info.parameter_status("daybook.position")
+        if not CONTROL:
+            db.execute(DEFINE)
+    return then
+
+
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(f"""CREATE TABLE labs (id int PRIMARY KEY); INSERT INTO labs VALUES (1), (2);
-                CREATE TABLE released (id int); INSERT INTO released VALUES (2);
-                CREATE TABLE consent (id int); INSERT INTO consent VALUES (2);
-                CREATE VIEW flagged AS SELECT id, true AS shown FROM labs; {DEFINE};
-                CREATE ROLE reader LOGIN PASSWORD 'pw'; GRANT SELECT ON {", ".join(VIEWS)} TO reader""")
-            db.execute("""ALTER TABLE labs ADD site int; ALTER TABLE released ADD site int;
-                ALTER TABLE released ADD shown bool; ALTER TABLE consent ADD site int;
-                ALTER TABLE consent ADD shown bool; UPDATE consent SET site = 1""")
-            then = db.info.parameter_status("daybook.position")
-            if not CONTROL:
-                db.execute(DEFINE)
-        c.stop("proj1", "log1")
-        rig.DAYBOOK = new
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        then = c.made
         wrong = []
         with c.connect(user="reader", password="pw") as reader:
             for view in VIEWS:

@@ -6,8 +6,8 @@ None uses the new column. Expected: their reader keeps their past, and gets no 4
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -28,18 +28,18 @@ VIEWS = {
 DEFINE = ";".join(f"CREATE OR REPLACE VIEW {name} AS {sql}" for name, sql in VIEWS.items())
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(f"""CREATE TABLE labs (id int PRIMARY KEY, qty int, kind text); INSERT INTO labs VALUES (1, 1, 'site');
+            CREATE TABLE sent (id int); INSERT INTO sent VALUES (1); {DEFINE};
+            CREATE ROLE reader LOGIN PASSWORD 'pw'; GRANT SELECT ON {", ".join(VIEWS)} TO reader""")
+        then = db.info.parameter_status("daybook.position")
+    return then
+
+
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(f"""CREATE TABLE labs (id int PRIMARY KEY, qty int, kind text); INSERT INTO labs VALUES (1, 1, 'site');
-                CREATE TABLE sent (id int); INSERT INTO sent VALUES (1); {DEFINE};
-                CREATE ROLE reader LOGIN PASSWORD 'pw'; GRANT SELECT ON {", ".join(VIEWS)} TO reader""")
-            then = db.info.parameter_status("daybook.position")
-        c.stop("proj1", "log1")
-        rig.DAYBOOK = new
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        then = c.made
         with c.connect() as db, c.connect(user="reader", password="pw") as reader:
             if not CONTROL:
                 db.execute("ALTER TABLE labs ADD site int")

@@ -6,26 +6,26 @@ Expected: 42501 for that view, and the past of one that only gained a column. CO
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 VIEWS = """CREATE OR REPLACE VIEW narrowed AS SELECT id FROM labs NATURAL JOIN released;
     CREATE OR REPLACE VIEW widened AS SELECT * FROM labs WHERE id > 1"""
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(f"""CREATE TABLE labs (id int PRIMARY KEY); CREATE TABLE released (id int);
+            INSERT INTO labs VALUES (1), (2); INSERT INTO released VALUES (2); {VIEWS};
+            CREATE ROLE reader LOGIN PASSWORD 'pw'; GRANT SELECT ON narrowed, widened TO reader""")
+        then = db.info.parameter_status("daybook.position")
+    return then
+
+
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(f"""CREATE TABLE labs (id int PRIMARY KEY); CREATE TABLE released (id int);
-                INSERT INTO labs VALUES (1), (2); INSERT INTO released VALUES (2); {VIEWS};
-                CREATE ROLE reader LOGIN PASSWORD 'pw'; GRANT SELECT ON narrowed, widened TO reader""")
-            then = db.info.parameter_status("daybook.position")
-        c.stop("proj1", "log1")
-        rig.DAYBOOK = new
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        then = c.made
         with c.connect() as db:
             db.execute("ALTER TABLE labs ADD site int; ALTER TABLE released ADD site int")
             for _ in range(0 if CONTROL else 2):

@@ -3,8 +3,7 @@
 Steps, for each: create a view that shows everything, replace it by one that shows less, and only then grant it.
 The reader asks for the view AS OF a position before the replacement.
 - The view is over daybook.holds.
-- The view is over a table, and release 0.1.0 replaced and dropped it. This part runs only if DAYBOOK_FIRST names the
-  binary of 0.1.0.
+- The view is over a table, and release 0.1.0 replaced and dropped it.
 Expected: 42501. docs/roles.md: "At positions where it had another query ... the reader also needs SELECT on what that
 query named. So does the reader of a view that was replaced and then dropped."
 Got: the rows that the reader was never granted.
@@ -15,11 +14,10 @@ With CONTROL=1 the first view is over an ordinary table, and the new release mak
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, FIRST = rig.DAYBOOK, os.environ.get("DAYBOOK_FIRST", "")
 SETUP = """
     CREATE ROLE reader LOGIN PASSWORD 'pw';
     CREATE TABLE cases (name text PRIMARY KEY);
@@ -54,18 +52,17 @@ def over_holds() -> list[str]:
         )
 
 
+def make(c: Cluster) -> str:
+    with c.connect() as admin:
+        admin.execute(SETUP)
+        query = narrow(admin, "cases")
+        admin.execute("DROP VIEW shown")
+    return query
+
+
 def from_first_release() -> list[str]:
-    rig.DAYBOOK = NEW if CONTROL else FIRST
-    with Cluster() as c:
-        with c.connect() as admin:
-            admin.execute(SETUP)
-            query = narrow(admin, "cases")
-            admin.execute("DROP VIEW shown")
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
-        return leaks(c, "a view that 0.1.0 replaced and dropped", query)
+    with Stored(THIS_BUILD if CONTROL else "0.1.0", make) as c:
+        return leaks(c, "a view that 0.1.0 replaced and dropped", c.made)
 
 
-run(lambda: over_holds() + (from_first_release() if FIRST else []))
+run(lambda: over_holds() + from_first_release())

@@ -8,9 +8,9 @@ import json
 import os
 from typing import Any
 
-import rig
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rig import Cluster, daybook, run
+from stored import THIS_BUILD, Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -48,22 +48,20 @@ def signed_again(c: Cluster, receipt: dict[str, Any], horizon: int, ty: str) -> 
     }
 
 
+def make(c: Cluster) -> object:
+    file, backup, later = c.scratch / "rx.json", c.scratch / "b", c.scratch / "later"
+    with c.connect() as db:
+        db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug varchar)")
+        db.execute("INSERT INTO rx VALUES (1, 'warfarin')")
+    question = ["--config", c.config, "--out", file, "SELECT drug FROM rx"]
+    daybook("receipt", *question).check_returncode()
+    true = json.loads(file.read_text())
+    return file, backup, later, true
+
+
 def check() -> list[str]:
-    new = rig.DAYBOOK
-    if not CONTROL:
-        rig.DAYBOOK = os.environ["DAYBOOK_THIRD"]
-    with Cluster(projections=2) as c:
-        file, backup, later = c.scratch / "rx.json", c.scratch / "b", c.scratch / "later"
-        with c.connect() as db:
-            db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug varchar)")
-            db.execute("INSERT INTO rx VALUES (1, 'warfarin')")
-        question = ["--config", c.config, "--out", file, "SELECT drug FROM rx"]
-        daybook("receipt", *question).check_returncode()
-        true = json.loads(file.read_text())
-        c.stop(*c.projections, *c.logs)
-        rig.DAYBOOK = new
-        c.start(*c.ports)
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.3.0", make, projections=2) as c:
+        file, backup, later, true = c.made
         daybook("backup", "--config", c.config, "--to", backup).check_returncode()
         r = Cluster(projections=2)
         try:

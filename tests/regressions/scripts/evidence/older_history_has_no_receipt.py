@@ -6,70 +6,52 @@ Expected: `receipt verify --log` passes the old receipt, and a new one can be ha
 Got: the old one FAILS with "its statement fails on the replayed log: reading the log here is not supported", and
 points at a correction that did not change this answer. A new receipt is refused with the same 0A000.
 
-DAYBOOK_OLD names the binary of 0.2.0. With CONTROL=1 the horizon is not moved.
+With CONTROL=1 the horizon is not moved.
 """
 
 import json
 import os
 
 import psycopg
-import rig
-from rig import Cluster, daybook, run, wait_for
+from rig import Cluster, daybook, run
+from stored import Stored, switch_to
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
 QUERY = "SELECT drug, _actor, _op FROM history('rx') WHERE coalesce(refills, 0) = 0"
 RECEIPT = "SELECT daybook.receipt(%s, NULL, NULL)"
 
 
-def receipt_of_upgraded(db: psycopg.Connection, sql: str) -> None:
-    """A receipt can have a start only once the cluster version has risen."""
-
-    def is_given() -> bool:
-        try:
-            db.execute(RECEIPT, [sql])
-        except psycopg.errors.FeatureNotSupported as error:
-            if "cluster version 6" not in str(error):
-                raise
-            return False
-        return True
-
-    wait_for("cluster version 6", is_given)
+def make(c: Cluster) -> object:
+    receipt = c.scratch / "receipt.json"
+    with c.connect() as db:
+        db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug text)")
+        # More entries than the replay asks the log about one by one.
+        for n in range(1, 51):
+            db.execute(f"INSERT INTO rx VALUES ({n}, 'warfarin')")
+        db.execute("INSERT INTO rx VALUES (51); ALTER TABLE rx ADD refills int DEFAULT 0")
+        if not CONTROL:
+            db.execute(
+                f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})"
+            )
+        db.execute("UPDATE rx SET drug = 'apixaban' WHERE id = 1")
+        receipt.write_text(db.execute(RECEIPT, [QUERY]).fetchall()[0][0])
+    c.stop(*c.projections, *c.logs)
+    # 0.2.0 showed the default in every version. 0.4.0 shows it only from the entry that added it.
+    switch_to("0.4.0")
+    later = c.scratch / "later.json"
+    c.start(*c.ports)
+    c.settle()
+    with c.connect() as db:
+        values = "SELECT refills FROM history('rx') WHERE id > 1"
+        later.write_text(db.execute(RECEIPT, [values]).fetchall()[0][0])
+    assert json.loads(later.read_text())["answer"]["rows"] == [[None]] * 49 + [["0"]]
+    return receipt, later
 
 
 def check() -> list[str]:
-    if not OLD:
-        raise RuntimeError("set DAYBOOK_OLD to the binary of 0.2.0")
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        receipt, backup, wrong = c.scratch / "receipt.json", c.scratch / "backup", []
-        with c.connect() as db:
-            db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug text)")
-            # More entries than the replay asks the log about one by one.
-            for n in range(1, 51):
-                db.execute(f"INSERT INTO rx VALUES ({n}, 'warfarin')")
-            db.execute("INSERT INTO rx VALUES (51); ALTER TABLE rx ADD refills int DEFAULT 0")
-            if not CONTROL:
-                db.execute(
-                    f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})"
-                )
-            db.execute("UPDATE rx SET drug = 'apixaban' WHERE id = 1")
-            receipt.write_text(db.execute(RECEIPT, [QUERY]).fetchall()[0][0])
-        c.stop(*c.ports)
-        # 0.2.0 showed the default in every version. 0.4.0 shows it only from the entry that added it.
-        rig.DAYBOOK, later = os.environ["DAYBOOK_FOURTH"], c.scratch / "later.json"
-        c.start(*c.ports)
-        c.settle()
-        with c.connect() as db:
-            values = "SELECT refills FROM history('rx') WHERE id > 1"
-            later.write_text(db.execute(RECEIPT, [values]).fetchall()[0][0])
-        assert json.loads(later.read_text())["answer"]["rows"] == [[None]] * 49 + [["0"]]
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
-
-        db = c.connect()
+    with Stored("0.2.0", make) as c:
+        receipt, later = c.made
+        db, backup, wrong = c.connect(), c.scratch / "backup", []
         signed = json.loads(receipt.read_text())["answer"]["rows"]
         started = QUERY.replace("'rx'", "'rx', daybook.horizon()")
         assert [list(row)[:2] for row in db.execute(started)] == [it[:2] for it in signed]
@@ -81,7 +63,7 @@ def check() -> list[str]:
             if verify.returncode:
                 wrong.append(f"{file.name} is refused: {verify.stderr.split('FAILED')[-1].strip()}")
         try:
-            receipt_of_upgraded(db, started)
+            db.execute(RECEIPT, [started])
         except psycopg.Error as error:
             wrong.append(f"a query that is answered can have no receipt: {error}")
         return wrong

@@ -5,15 +5,14 @@ Expected: each passes, as under the build before. CONTROL=1 sets no horizon.
 
 import os
 
-import rig
 from rig import Cluster, daybook, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def check() -> list[str]:
-    newest, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster(projections=2) as c, c.connect() as db:
+def make(c: Cluster) -> object:
+    with c.connect() as db:
         db.execute(
             "CREATE TABLE rx (id int PRIMARY KEY, n int); CREATE ROLE reader LOGIN PASSWORD 'pw'"
         )
@@ -48,8 +47,13 @@ def check() -> list[str]:
                 "receipt", "--config", c.config, "--out", c.scratch / f"{n}.json", sql
             ).check_returncode()
         db.execute("UPDATE rx SET n = 4")
-        c.stop(*c.projections, *c.logs)
-        rig.DAYBOOK, wrong = newest, []
+    return questions
+
+
+def check() -> list[str]:
+    with Stored("0.3.0", make, projections=2, starts=False) as c:
+        questions = c.made
+        wrong = []
         for n, sql in enumerate(questions):
             got = daybook(
                 "receipt",

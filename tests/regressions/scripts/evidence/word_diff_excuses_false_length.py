@@ -8,9 +8,9 @@ import json
 import os
 from typing import Any
 
-import rig
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rig import Cluster, daybook, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -48,20 +48,20 @@ def signed_again(c: Cluster, receipt: dict[str, Any], horizon: int, ty: str) -> 
     }
 
 
+def make(c: Cluster) -> object:
+    file, backup = c.scratch / "rx.json", c.scratch / "b"
+    with c.connect() as db:
+        db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug varchar)")
+        db.execute("INSERT INTO rx VALUES (1, 'warfarin')")
+    sql = f"SELECT drug FROM rx WHERE drug <> '{'aspirin' if CONTROL else 'Differin'}'"
+    daybook("receipt", "--config", c.config, "--out", file, sql).check_returncode()
+    true = json.loads(file.read_text())
+    return file, backup, true
+
+
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster(projections=2) as c:
-        file, backup = c.scratch / "rx.json", c.scratch / "b"
-        with c.connect() as db:
-            db.execute("CREATE TABLE rx (id int PRIMARY KEY, drug varchar)")
-            db.execute("INSERT INTO rx VALUES (1, 'warfarin')")
-        sql = f"SELECT drug FROM rx WHERE drug <> '{'aspirin' if CONTROL else 'Differin'}'"
-        daybook("receipt", "--config", c.config, "--out", file, sql).check_returncode()
-        true = json.loads(file.read_text())
-        c.stop(*c.projections, *c.logs)
-        rig.DAYBOOK = new
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make, projections=2) as c:
+        file, backup, true = c.made
         daybook("backup", "--config", c.config, "--to", backup).check_returncode()
 
         def passes(ty: str) -> bool:

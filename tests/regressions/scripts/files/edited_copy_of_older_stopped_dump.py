@@ -7,31 +7,28 @@ Got: exit 0, and the loaded rows twice. CONTROL=1 has today's build stop the dum
 
 import os
 
-import rig
 from loading import copy, dump, load
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW = rig.DAYBOOK
+CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def text(table: str, *rows: str) -> str:
     return dump(copy(f"{table} (n, s)", list(rows)))
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        for t, last, code in ("stopped", -3, 1), ("whole", 3, 0):
+            db.execute(f"CREATE TABLE {t} (n int CHECK (n > 0), s text)")
+            done = load(c, text(t, "1\tx", "2\ty", f"{last}\tz"), "--part-rows", 1)
+            assert done.returncode == code, done.stderr
+
+
 def check() -> list[str]:
     wrong = []
-    if os.environ.get("CONTROL") != "1":
-        rig.DAYBOOK = os.environ["DAYBOOK_FOURTH"]
-    with Cluster() as c:
-        with c.connect() as db:
-            for t, last, code in ("stopped", -3, 1), ("whole", 3, 0):
-                db.execute(f"CREATE TABLE {t} (n int CHECK (n > 0), s text)")
-                done = load(c, text(t, "1\tx", "2\ty", f"{last}\tz"), "--part-rows", 1)
-                assert done.returncode == code, done.stderr
-        rig.DAYBOOK = NEW
-        c.stop("proj1", "log1")
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.4.0", make) as c:
         steps = [
             ("stopped", ["1\tw", "2\ty", "3\tz"], ["--append", "a"], [1, 2]),
             ("stopped", ["4\tv"], ["--append", "b", "--again", "b"], [1, 2, 4]),

@@ -7,28 +7,26 @@ Got: exit 0, and the loaded rows twice. CONTROL=1 has today's build stop the loa
 
 import os
 
-import rig
 from loading import load
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW = rig.DAYBOOK
+CONTROL = os.environ.get("CONTROL") == "1"
+
 TEXT = "n,s\n1,{}\n2,y\n{},z\n"
+
+
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        for t, last, code in ("stopped", -3, 1), ("whole", 3, 0):
+            db.execute(f"CREATE TABLE {t} (n int CHECK (n > 0), s text)")
+            done = load(c, TEXT.format("x", last), "--table", t, "--part-rows", 2)
+            assert done.returncode == code, done.stderr
 
 
 def check() -> list[str]:
     wrong = []
-    if os.environ.get("CONTROL") != "1":
-        rig.DAYBOOK = os.environ["DAYBOOK_FOURTH"]
-    with Cluster() as c:
-        with c.connect() as db:
-            for t, last, code in ("stopped", -3, 1), ("whole", 3, 0):
-                db.execute(f"CREATE TABLE {t} (n int CHECK (n > 0), s text)")
-                done = load(c, TEXT.format("x", last), "--table", t, "--part-rows", 2)
-                assert done.returncode == code, done.stderr
-        rig.DAYBOOK = NEW
-        c.stop("proj1", "log1")
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.4.0", make) as c:
         steps = [
             ("stopped", TEXT.format("w", 3), ["--append", "a"], [1, 2]),
             ("stopped", "n,s\n4,v\n", ["--append", "b", "--again", "b"], [1, 2, 4]),

@@ -4,17 +4,16 @@ Steps: under 0.3.0, a dump of data stops at a row whose parent, in the same tabl
 and run the same command on the same file.
 Expected: it goes on, as in 0.3.0 ("If it stops, run it again"). Got: refused for good.
 
-DAYBOOK_THIRD names the binary of 0.3.0. CONTROL=1 does not upgrade.
 """
 
-import os
 import subprocess
 
 import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-CONTROL = os.environ.get("CONTROL") == "1"
+ROWS = "COPY public.t (n, p) FROM stdin;\n1\t1\n2\t1\n3\t9\n\\.\n"
+DUMP = f"--\n-- PostgreSQL database dump\n--\n\n{ROWS}\n--\n-- PostgreSQL database dump complete\n--\n\n"
 
 
 def load(c: Cluster, text: str, *flags: str) -> subprocess.CompletedProcess[str]:
@@ -23,23 +22,17 @@ def load(c: Cluster, text: str, *flags: str) -> subprocess.CompletedProcess[str]
     return rig.daybook("import", "--config", c.config, *flags, path)
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE t (n INT PRIMARY KEY, p INT REFERENCES t)")
+    assert load(c, DUMP, "--part-rows", "1").returncode
+
+
 def check() -> list[str]:
-    rows = "COPY public.t (n, p) FROM stdin;\n1\t1\n2\t1\n3\t9\n\\.\n"
-    dump = f"--\n-- PostgreSQL database dump\n--\n\n{rows}\n--\n-- PostgreSQL database dump complete\n--\n\n"
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE t (n INT PRIMARY KEY, p INT REFERENCES t)")
-        assert load(c, dump, "--part-rows", "1").returncode
-        if not CONTROL:
-            c.stop(*c.ports)
-            rig.DAYBOOK = NEW
-            c.start(*c.ports)
-            c.settle()
-        with c.connect() as db:
-            db.execute("INSERT INTO t VALUES (9, 9)")
-            said = load(c, dump, "--part-rows", "1")
-            found = [n for (n,) in db.execute("SELECT n FROM t ORDER BY n")]
+    with Stored("0.3.0", make) as c, c.connect() as db:
+        db.execute("INSERT INTO t VALUES (9, 9)")
+        said = load(c, DUMP, "--part-rows", "1")
+        found = [n for (n,) in db.execute("SELECT n FROM t ORDER BY n")]
     return [] if found == [1, 2, 3, 9] else [f"{found}: {said.stderr.strip()}"]
 
 

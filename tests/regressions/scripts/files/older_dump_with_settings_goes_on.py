@@ -8,11 +8,12 @@ CONTROL=1 has today's build begin the loads.
 
 import os
 
-import rig
 from loading import copy, dump, load
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW = rig.DAYBOOK
+CONTROL = os.environ.get("CONTROL") == "1"
+
 ZONED = "SET search_path = public;\nSET timezone = 'Asia/Tokyo';\n"
 
 
@@ -22,20 +23,17 @@ def exit_of(c: Cluster, table: str, settings: str, last: str) -> int:
     return load(c, text, "--part-rows", 1, *flags).returncode
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        for table in "whole", "stopped", "named", "bare":
+            db.execute(f"CREATE TABLE {table} (n int)")
+    for table, last, code in ("whole", "3", 0), ("stopped", "x", 1), ("named", "x", 1):
+        assert exit_of(c, table, ZONED, last) == code
+
+
 def check() -> list[str]:
     wrong = []
-    if os.environ.get("CONTROL") != "1":
-        rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
-    with Cluster() as c:
-        with c.connect() as db:
-            for table in "whole", "stopped", "named", "bare":
-                db.execute(f"CREATE TABLE {table} (n int)")
-        for table, last, code in ("whole", "3", 0), ("stopped", "x", 1), ("named", "x", 1):
-            assert exit_of(c, table, ZONED, last) == code
-        rig.DAYBOOK = NEW
-        c.stop("proj1", "log1")
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.5.0", make) as c:
         assert exit_of(c, "bare", "", "x") == 1
         steps = [(table, ZONED, (0, 3)) for table in ("whole", "stopped", "named") * 2]
         steps += [("bare", ZONED, (1, 2)), ("bare", "SET statement_timeout = 0;\n", (0, 3))]

@@ -7,27 +7,25 @@ Got: exit 0, and no row security. CONTROL=1 has today's build load both.
 
 import os
 
-import rig
 from loading import dump, load
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW = rig.DAYBOOK
+CONTROL = os.environ.get("CONTROL") == "1"
+
 TEXT = dump("SET search_path = {};\nALTER TABLE rx ENABLE ROW LEVEL SECURITY;\n")
 IS_ON = "SELECT relrowsecurity FROM pg_class WHERE oid = 'south.rx'::regclass"
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        for shop in "north", "south":
+            db.execute(f"CREATE SCHEMA {shop}; CREATE TABLE {shop}.rx (id int)")
+    assert load(c, TEXT.format("north")).returncode == 0
+
+
 def check() -> list[str]:
-    if os.environ.get("CONTROL") != "1":
-        rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
-    with Cluster() as c:
-        with c.connect() as db:
-            for shop in "north", "south":
-                db.execute(f"CREATE SCHEMA {shop}; CREATE TABLE {shop}.rx (id int)")
-        assert load(c, TEXT.format("north")).returncode == 0
-        rig.DAYBOOK = NEW
-        c.stop("proj1", "log1")
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.5.0", make) as c:
         done = load(c, TEXT.format("south"))
         with c.connect() as db:
             if done.returncode == 0 and db.execute(IS_ON).fetchone() != (True,):

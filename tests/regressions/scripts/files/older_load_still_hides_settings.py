@@ -1,6 +1,6 @@
 """W182 again (P110): a dump is still taken for one that 0.5.0 loaded or stopped, though its `SET`s differ.
 
-Needs DAYBOOK_FIFTH. 0.5.0 gets each dump for the north. After the upgrade, the like is loaded for the south.
+0.5.0 gets each dump for the north. After the upgrade, the like is loaded for the south.
 - stopped: it turns on row security, and 0.5.0 stopped at its first row.
 - longer: it turns on row security, and the south's has one more statement.
 - rows: it has only rows, whose default reads a setting.
@@ -10,11 +10,12 @@ Got: exit 0. The south's table has no row security, or its rows are missing. CON
 
 import os
 
-import rig
 from loading import copy, dump, load
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW = rig.DAYBOOK
+CONTROL = os.environ.get("CONTROL") == "1"
+
 SECURE = "SET search_path = {};\nALTER TABLE {} ENABLE ROW LEVEL SECURITY;\n"
 IS_ON = "SELECT relrowsecurity FROM pg_class WHERE oid = 'south.{}'::regclass"
 ROWS = "SET app.shop = '{}';\n" + copy("stock (drug)", ["aspirin"])
@@ -37,31 +38,25 @@ CASES = {
 }
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE ROLE clerk")
+        db.execute("CREATE TABLE stock (drug text, shop text DEFAULT current_setting('app.shop'))")
+        for shop in "north", "south":
+            db.execute(f"CREATE SCHEMA {shop}")
+            db.execute(f"CREATE TABLE {shop}.rx (id int); CREATE TABLE {shop}.fills (id int)")
+    for name, (north, _, _) in CASES.items():
+        done = load(c, dump(north))
+        assert done.returncode == (name == "stopped"), done.stderr
+
+
 def check() -> list[str]:
     wrong = []
-    if os.environ.get("CONTROL") != "1":
-        rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE ROLE clerk")
-            db.execute(
-                "CREATE TABLE stock (drug text, shop text DEFAULT current_setting('app.shop'))"
-            )
-            for shop in "north", "south":
-                db.execute(f"CREATE SCHEMA {shop}")
-                db.execute(f"CREATE TABLE {shop}.rx (id int); CREATE TABLE {shop}.fills (id int)")
-        for name, (north, _, _) in CASES.items():
-            done = load(c, dump(north))
-            assert done.returncode == (name == "stopped"), done.stderr
-        rig.DAYBOOK = NEW
-        c.stop("proj1", "log1")
-        c.start("log1", "proj1")
-        c.settle()
-        with c.connect() as db:
-            for name, (_, south, is_loaded) in CASES.items():
-                done = load(c, dump(south))
-                if done.returncode == 0 and db.execute(is_loaded).fetchone() != (True,):
-                    wrong.append(f"{name}: exit 0 and {done.stdout!r}, but not {is_loaded}")
+    with Stored(THIS_BUILD if CONTROL else "0.5.0", make) as c, c.connect() as db:
+        for name, (_, south, is_loaded) in CASES.items():
+            done = load(c, dump(south))
+            if done.returncode == 0 and db.execute(is_loaded).fetchone() != (True,):
+                wrong.append(f"{name}: exit 0 and {done.stdout!r}, but not {is_loaded}")
     return wrong
 
 

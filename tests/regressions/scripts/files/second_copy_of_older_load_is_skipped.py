@@ -6,27 +6,23 @@ needs only a name. CONTROL=1 has 0.4.0 load them, which records where a load end
 
 import os
 
-import rig
 from loading import appends_once, copy, dump, load
 from rig import Cluster, run
+from stored import Stored
 
-NEW = rig.DAYBOOK
-OLD = os.environ["DAYBOOK_FOURTH" if os.environ.get("CONTROL") == "1" else "DAYBOOK_THIRD"]
 FORMS = {"f": ("n\n1\n2\n", ["--table", "f"]), "d": (dump(copy("d (n)", ["1", "2"])), [])}
+
+
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        for t, (text, flags) in FORMS.items():
+            db.execute(f"CREATE TABLE {t} (n int)")
+            load(c, text, *flags).check_returncode()
 
 
 def check() -> list[str]:
     wrong = []
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            for t, (text, flags) in FORMS.items():
-                db.execute(f"CREATE TABLE {t} (n int)")
-                load(c, text, *flags).check_returncode()
-        rig.DAYBOOK = NEW
-        c.stop("proj1", "log1")
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored("0.4.0" if os.environ.get("CONTROL") == "1" else "0.3.0", make) as c:
         with c.connect() as db:
             for t, (text, flags) in FORMS.items():
                 for label, code, rows in [([], 1, 2), *[(["--again", "2"], 0, 4)] * 2]:

@@ -7,9 +7,9 @@ CONTROL=1 gives that option at once.
 """
 
 import os
-import subprocess
 
 from rig import Cluster, daybook, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 #: The header, a row, the type of `v`, options, those that give 0.4.0's reading, and its value of `v`.
@@ -23,16 +23,26 @@ CASES: list[tuple[str, str, str, list[str], list[str], str | None]] = [
 ]
 
 
+def loading(c: Cluster, n: int) -> list[object]:
+    words = ["import", "--url", c.url, "--table", f"t{n}", "--part-rows", "2"]
+    return [*words, *CASES[n][3], c.scratch / f"{n}.csv"]
+
+
+def make(c: Cluster) -> None:
+    for n, (header, row, ty, *_) in enumerate(CASES):
+        c.connect().execute(
+            f"CREATE TABLE t{n} (n INT CONSTRAINT low CHECK (n < 3), v {ty}, w {ty})"
+        )
+        lines = [header, *(row.format(it) for it in range(1, 7)), ""]
+        (c.scratch / f"{n}.csv").write_text("\n".join(lines))
+        daybook(*loading(c, n))
+
+
 def check() -> list[str]:
     wrong: list[str] = []
-    with Cluster() as c, c.connect() as db:
-        for n, (header, row, ty, options, as_before, value) in enumerate(CASES):
-            db.execute(f"CREATE TABLE t{n} (n INT CONSTRAINT low CHECK (n < 3), v {ty}, w {ty})")
-            file = c.scratch / f"{n}.csv"
-            file.write_text("\n".join([header, *(row.format(it) for it in range(1, 7)), ""]))
-            load = ["import", "--url", c.url, "--table", f"t{n}", "--part-rows", "2", *options]
-            load.append(str(file))
-            subprocess.run([os.environ["DAYBOOK_FOURTH"], *load], capture_output=True, check=False)
+    with Stored("0.4.0", make) as c, c.connect() as db:
+        for n, (_, row, _, _, as_before, value) in enumerate(CASES):
+            load = loading(c, n)
             db.execute(f"ALTER TABLE t{n} DROP CONSTRAINT low")
             query = f"SELECT n, v::text FROM t{n} ORDER BY n"
             begun = db.execute(query).fetchall()

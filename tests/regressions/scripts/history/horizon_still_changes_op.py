@@ -3,7 +3,7 @@
 Steps: write as below, ask history() for one key from the last write, move the horizon there, and ask the same again.
 - `bulk`: a reload that drops its added key first and adds it again after, in one transaction.
 - `rebuilt`: a row's key is changed, and later the added key is dropped and added again in one transaction.
-- `stored`: a plain reload that 0.3.0 wrote. Only if DAYBOOK_THIRD names that release's binary.
+- `stored`: a plain reload that 0.3.0 wrote.
 Expected: the same one `initial` row both times, at the position of its last version. With no start, YD002.
 Got: an `update` became an `insert`, or the reverse.
 
@@ -13,10 +13,9 @@ CONTROL=1 leaves the key alone, and has the new build do the plain reload.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_THIRD", "")
 CONTROL = os.environ.get("CONTROL") == "1"
 FILL = "INSERT INTO @ SELECT generate_series(1, 2000), 100;"
 RELOAD = "TRUNCATE @; INSERT INTO @ SELECT generate_series(1, 2000), 250;"
@@ -35,18 +34,16 @@ STORIES = {
 }
 
 
+def tell(c: Cluster, *tables: str) -> None:
+    with c.connect() as db:
+        for table in tables:
+            for script in STORIES[table]:
+                db.execute(script.replace("@", table).encode())
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD if OLD and not CONTROL else NEW
-    with Cluster() as c:
-        for table, story in STORIES.items():
-            with c.connect() as db:
-                for script in story:
-                    db.execute(script.replace("@", table).encode())
-            if rig.DAYBOOK != NEW:
-                c.stop(*c.ports)
-                rig.DAYBOOK = NEW
-                c.start(*c.ports)
-                c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.3.0", lambda c: tell(c, "stored")) as c:
+        tell(c, "bulk", "rebuilt")
         with c.connect() as db:
             db.execute("SELECT * FROM bulk LIMIT 1")
             at = db.info.parameter_status("daybook.position")

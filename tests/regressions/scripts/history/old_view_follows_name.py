@@ -6,10 +6,11 @@ CONTROL=1 makes the view after the upgrade.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
+VIEW = "CREATE VIEW feed AS SELECT new FROM daybook.changes(1, 'rx')"
 
 
 def ask(db: psycopg.Connection, sql: str) -> object:
@@ -23,21 +24,18 @@ def position(db: psycopg.Connection) -> int:
     return int(db.info.parameter_status("daybook.position"))
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx VALUES (1)")
+        if not CONTROL:
+            db.execute(VIEW)
+
+
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        view = "CREATE VIEW feed AS SELECT new FROM daybook.changes(1, 'rx')"
-        with c.connect() as db:
-            db.execute("CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx VALUES (1)")
-            if not CONTROL:
-                db.execute(view)
-        c.stop("proj1", "log1")
-        rig.DAYBOOK = new
-        c.start("log1", "proj1")
-        c.settle()
+    with Stored("0.3.0", make) as c:
         with c.connect() as db:
             if CONTROL:
-                db.execute(view)
+                db.execute(VIEW)
             before = ask(db, "SELECT * FROM feed")
             db.execute("ALTER TABLE rx RENAME TO rx_2026")
             db.execute("CREATE TABLE rx (id INT PRIMARY KEY); INSERT INTO rx VALUES (2)")

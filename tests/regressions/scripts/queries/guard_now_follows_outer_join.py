@@ -1,6 +1,5 @@
 """A query that 0.5.0 answered now fails, and so does the replay of its receipt (P42; from W188's fix).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
 `rx LEFT JOIN shop ON shop.id = code::int WHERE NOT EXISTS (... bad.code = trim(rx.code))`, where the WHERE
 leaves out the codes that are no numbers. 0.5.0 answers, and signs a receipt. Upgrade.
 Expected: the same count, and a receipt that verifies. Got: 22P02 for a row that the WHERE leaves out, and
@@ -12,11 +11,10 @@ CONTROL=1 leaves out `trim`.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, daybook, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 SCHEMA = """CREATE ROLE clerk LOGIN PASSWORD 'pw'; CREATE TABLE rx (id int PRIMARY KEY, code text);
 CREATE TABLE bad (code text PRIMARY KEY); INSERT INTO bad VALUES ('n/a');
 CREATE TABLE shop (id int PRIMARY KEY); INSERT INTO shop SELECT generate_series(0, 99);
@@ -39,24 +37,20 @@ def ask(db: psycopg.Connection, sql: str) -> object:
         return f"{error.sqlstate}: {error.diag.message_primary}"
 
 
-def upgrade(c: Cluster) -> None:
-    c.stop(*c.ports)
-    rig.DAYBOOK = NEW
-    c.start(*c.ports)
-    c.settle()
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(SCHEMA)
+    receipt = c.scratch / "receipt.json"
+    with c.connect(user="clerk", password="pw") as db:
+        first = db.execute(QUERY).fetchall()
+        [(text,)] = db.execute("SELECT daybook.receipt(%s, NULL, NULL)::text", [QUERY])
+        receipt.write_text(text)
+    return receipt, first
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(SCHEMA)
-        receipt = c.scratch / "receipt.json"
-        with c.connect(user="clerk", password="pw") as db:
-            first = db.execute(QUERY).fetchall()
-            [(text,)] = db.execute("SELECT daybook.receipt(%s, NULL, NULL)::text", [QUERY])
-            receipt.write_text(text)
-        upgrade(c)
+    with Stored("0.5.0", make) as c:
+        receipt, first = c.made
         with c.connect(user="clerk", password="pw") as db:
             got = ask(db, QUERY)
         wrong = [f"the query gave {first}, and now {got}"] * (got != first)

@@ -4,32 +4,33 @@ Steps, on 0.3.0: 20 reads are answered on proj2 while the log is away, and all n
 flipped in proj2's files of records, or with its folder lost, or remove proj2 while it is down.
 Expected: the reads or a gap. `member remove` even prints "daybook.reads will show a gap". Got: neither.
 
-DAYBOOK_THIRD names the binary of 0.3.0. With CONTROL=1 the new build answers the reads, and each case has its gap.
+With CONTROL=1 the new build answers the reads, and each case has its gap.
 """
 
 import os
 import shutil
 import time
 
-import rig
 from rig import Cluster, daybook, run
+from stored import THIS_BUILD, Stored
 
-NEW = rig.DAYBOOK
-OLD = NEW if os.environ.get("CONTROL") == "1" else os.environ["DAYBOOK_THIRD"]
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def make(c: Cluster) -> None:
+    admin = c.connect()
+    admin.execute("CREATE TABLE rx (id text PRIMARY KEY)")
+    [(at,)] = admin.execute("INSERT INTO rx VALUES ('a') RETURNING _position")
+    reader = c.officer("synced", "proj2")
+    time.sleep(1)
+    c.kill("log1")
+    for _ in range(20):
+        reader.execute(f"SELECT * FROM rx AS OF POSITION {at} WHERE id = 'a'")
+    c.kill("proj1", "proj2")
 
 
 def case(loss: str) -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster(projections=2) as c:
-        admin = c.connect()
-        admin.execute("CREATE TABLE rx (id text PRIMARY KEY)")
-        [(at,)] = admin.execute("INSERT INTO rx VALUES ('a') RETURNING _position")
-        reader = c.officer("synced", "proj2")
-        time.sleep(1)
-        c.kill("log1")
-        for _ in range(20):
-            reader.execute(f"SELECT * FROM rx AS OF POSITION {at} WHERE id = 'a'")
-        c.kill("proj1", "proj2")
+    with Stored(THIS_BUILD if CONTROL else "0.3.0", make, projections=2, starts=False) as c:
         if loss == "a flipped bit":
             for file in (c.dir / "proj2").glob("read-log-" + "?" * 16):
                 data = bytearray(file.read_bytes())
@@ -37,7 +38,6 @@ def case(loss: str) -> list[str]:
                 file.write_bytes(data)
         elif loss == "a lost folder":
             shutil.rmtree(c.dir / "proj2")
-        rig.DAYBOOK = NEW
         c.start("log1", "proj1")
         if loss == "member remove":
             time.sleep(2)

@@ -1,7 +1,7 @@
-"""A projection that is killed and goes back to 0.5.0 leaves a false gap, "its machine lost power" (P130, P141).
+"""A projection that is killed and goes back to 0.6.0 leaves a false gap, "its machine lost power" (P130, P141).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0. Steps: a cluster of that release has a `batched` role. One projection is upgraded,
-answers a read, is killed, and starts again on 0.5.0. Its machine, folder and marker folder are as they were.
+Needs DAYBOOK_SIXTH, the binary of 0.6.0. Steps: a cluster of that release has a `batched` role. One projection is upgraded,
+answers a read, is killed, and starts again on 0.6.0. Its machine, folder and marker folder are as they were.
 Expected: no gap, since `batched` records outlive a killed process. Got: a gap, which `readers()` shows for every record.
 CONTROL=1 starts it again on the new build.
 """
@@ -12,7 +12,7 @@ import time
 import rig
 from rig import Cluster, run
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
+NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_SIXTH"]
 
 
 def check() -> list[str]:

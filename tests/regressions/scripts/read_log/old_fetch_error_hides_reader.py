@@ -1,6 +1,6 @@
 """The error of a FETCH that 0.5.0 recorded quoted a record, and `readers()` still lists nobody (P88).
 
-Needs DAYBOOK_FIFTH. Steps: those of `fetch_error_hides_reader`, on 0.5.0. Upgrade, and ask `readers()`.
+Steps: those of `fetch_error_hides_reader`, on 0.5.0. Upgrade, and ask `readers()`.
 Expected: the session, as possible. Got: nobody. CONTROL=1 sends the query itself.
 """
 

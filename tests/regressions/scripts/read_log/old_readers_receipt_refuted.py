@@ -1,6 +1,6 @@
 """A true receipt that 0.5.0 gave for `readers()` or `daybook.reads` fails its replay (P133).
 
-Needs DAYBOOK_FIFTH. Steps: on that release, an insert into a table named receipt gets 23505, and `CREATE TABEL` is refused. Take receipts
+Steps: on that release, an insert into a table named receipt gets 23505, and `CREATE TABEL` is refused. Take receipts
 of "nobody read rx 7" and of the refusals. Replay them with the new build. Expected: both pass. Got: both are refuted.
 CONTROL=1 has other refusals.
 """
@@ -9,10 +9,9 @@ import contextlib
 import os
 
 import psycopg
-import rig
 from rig import Cluster, daybook, run
+from stored import Stored
 
-NEW = rig.DAYBOOK
 SLIPS = ["INSERT INTO receipt (id) VALUES (1), (1)", "CREATE TABEL t (id int)"]
 OTHERS = ["INSERT INTO receipt VALUES (1), (1)", "CRATE TABLE t (id int)"]
 QUERIES = [
@@ -21,9 +20,8 @@ QUERIES = [
 ]
 
 
-def check() -> list[str]:
-    rig.DAYBOOK, wrong = os.environ["DAYBOOK_FIFTH"], []
-    with Cluster(logs=3, projections=3) as c, c.connect() as db:
+def make(c: Cluster) -> object:
+    with c.connect() as db:
         db.execute(
             "CREATE TABLE rx (id int PRIMARY KEY); CREATE TABLE receipt (id int PRIMARY KEY)"
         )
@@ -37,8 +35,13 @@ def check() -> list[str]:
             daybook(
                 "receipt", "--config", c.config, "--out", c.scratch / str(n), sql
             ).check_returncode()
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
+    return keys
+
+
+def check() -> list[str]:
+    wrong = []
+    with Stored("0.5.0", make, logs=3, projections=3, starts=False) as c:
+        keys = c.made
         for n, sql in enumerate(QUERIES):
             done = daybook(
                 "receipt", "verify", c.scratch / str(n), "--keys", keys, "--log", c.dir / "log1"

@@ -5,7 +5,7 @@ whose action is 'create user' or 'reset password'. An auditor takes a receipt fo
 Expected: the same rows at that position (P42), and a receipt that still passes a replay (P89).
 Got: the refusal is `SELECT password ...` with no table or key, the read has lost its key, and the receipt fails.
 
-DAYBOOK_THIRD names the binary of 0.3.0. With CONTROL=1 the word is `passcode`.
+With CONTROL=1 the word is `passcode`.
 """
 
 import contextlib
@@ -13,49 +13,50 @@ import os
 import time
 
 import psycopg
-import rig
 from rig import Cluster, daybook, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
 WORD = "passcode" if os.environ.get("CONTROL") == "1" else "password"
 RECORDS = "SELECT kind, statement, parameters FROM daybook.reads WHERE role = 'clerk' AND kind <> 'login' ORDER BY time"
 
 
+def ask(c: Cluster, at: int) -> list[tuple[object, ...]]:
+    with c.connect() as db:
+        db.execute(f"SET daybook.as_of_position = {at}")
+        return db.execute(RECORDS).fetchall()
+
+
+def make(c: Cluster) -> object:
+    admin, receipt = c.connect(), c.scratch / "receipt.json"
+    admin.execute(f"CREATE TABLE staff (id text PRIMARY KEY, {WORD}_changed_at date)")
+    admin.execute("CREATE TABLE tickets (id text PRIMARY KEY, action text)")
+    admin.execute("CREATE ROLE clerk LOGIN PASSWORD 'pw'; GRANT SELECT ON tickets TO clerk")
+    clerk = c.connect(user="clerk", password="pw")
+    with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
+        clerk.execute(f"SELECT {WORD}_changed_at FROM staff WHERE id = 'ceo'")
+    clerk.execute(
+        f"SELECT * FROM tickets WHERE id = %s AND action IN ('create user', 'reset {WORD}')",
+        ["T-7"],
+    )
+    time.sleep(1)
+    [(at,)] = admin.execute("INSERT INTO tickets VALUES ('x') RETURNING _position")
+
+    before = ask(c, at)
+    daybook(
+        "receipt", "--config", c.config, "--position", at, "--out", receipt, RECORDS
+    ).check_returncode()
+    c.stop(*c.projections, *c.logs)
+    verify = ["receipt", "verify", receipt, "--keys", c.config, "--log", c.dir / "log1"]
+    daybook(*verify).check_returncode()
+    return at, before, verify
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster(projections=2) as c:
-        admin, receipt = c.connect(), c.scratch / "receipt.json"
-        admin.execute(f"CREATE TABLE staff (id text PRIMARY KEY, {WORD}_changed_at date)")
-        admin.execute("CREATE TABLE tickets (id text PRIMARY KEY, action text)")
-        admin.execute("CREATE ROLE clerk LOGIN PASSWORD 'pw'; GRANT SELECT ON tickets TO clerk")
-        clerk = c.connect(user="clerk", password="pw")
-        with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
-            clerk.execute(f"SELECT {WORD}_changed_at FROM staff WHERE id = 'ceo'")
-        clerk.execute(
-            f"SELECT * FROM tickets WHERE id = %s AND action IN ('create user', 'reset {WORD}')",
-            ["T-7"],
-        )
-        time.sleep(1)
-        [(at,)] = admin.execute("INSERT INTO tickets VALUES ('x') RETURNING _position")
-
-        def ask() -> list[tuple[object, ...]]:
-            with c.connect() as db:
-                db.execute(f"SET daybook.as_of_position = {at}")
-                return db.execute(RECORDS).fetchall()
-
-        before = ask()
-        daybook(
-            "receipt", "--config", c.config, "--position", at, "--out", receipt, RECORDS
-        ).check_returncode()
-        c.stop(*c.projections, *c.logs)
-        verify = ["receipt", "verify", receipt, "--keys", c.config, "--log", c.dir / "log1"]
-        daybook(*verify).check_returncode()
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make, projections=2) as c:
+        at, before, verify = c.made
         wrong = [
             f"at {at}, {old} has become {new}"
-            for old, new in zip(before, ask(), strict=True)
+            for old, new in zip(before, ask(c, at), strict=True)
             if old != new
         ]
         c.stop(*c.projections, *c.logs)

@@ -1,67 +1,27 @@
 """The log of a cluster that 0.3.0 restored still passes for the original's, even in footers that the new build wrote.
 
-Steps: on 0.3.0 (OLD), back up A and restore it as B, which seals a segment. Both are upgraded, and B seals more.
+Steps: on 0.3.0, back up A and restore it as B, which seals a segment. Both are upgraded, and B seals more.
 A's bundle is unpacked over B's folder, and A starts on it after a reboot.
 Expected (crates/log/README.md): it stops. Got: A serves B's row. CONTROL=1 uses the new build throughout.
 """
 
 import os
-import shutil
 import subprocess
-import time
 
-import rig
-from rig import Cluster, daybook, run, wait_for
+from drill import mistaken_for_drill
+from rig import Cluster, run, wait_for
+from stored import THIS_BUILD, seal
 
-NEW = rig.DAYBOOK
-OLD = NEW if os.environ.get("CONTROL") == "1" else os.environ["DAYBOOK_THIRD"]
-
-
-def seal(c: Cluster, count: int) -> None:
-    with c.connect() as db:
-        while len(list((c.dir / "log1").glob("*.sealed"))) < count:
-            db.execute("INSERT INTO scans VALUES (%s)", (os.urandom(200_000).hex(),))
-            time.sleep(0.1)
+CONTROL = os.environ.get("CONTROL") == "1"
 
 
-def upgrade(c: Cluster) -> None:
-    c.stop("proj1", "log1")
-    rig.DAYBOOK = NEW
-    c.start("log1", "proj1")
-    c.settle()
+def begin(b: Cluster) -> None:
+    b.connect().execute("INSERT INTO t VALUES ('of the drill')")
+    seal(b, 2)
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as a:
-        a.connect().execute("CREATE TABLE t (note text); CREATE TABLE scans (v text)")
-        daybook("backup", "--config", a.config, "--to", a.scratch / "backup").check_returncode()
-        a.connect().execute("INSERT INTO t VALUES ('ours')")
-
-        def restore(b: Cluster) -> None:
-            shutil.rmtree(b.dir)
-            shape = [
-                "--log",
-                f"127.0.0.1:{b.ports['log1']}",
-                "--projection",
-                f"127.0.0.1:{b.ports['proj1']}",
-            ]
-            daybook(
-                "restore", "--from", a.scratch / "backup", "--keys", a.dir, "--dir", b.dir, *shape
-            ).check_returncode()
-            b.url = (b.dir / "admin.url").read_text().strip()
-
-        with Cluster(before_start=restore) as b:
-            b.connect().execute("INSERT INTO t VALUES ('of the drill')")
-            seal(b, 2)
-            upgrade(b)
-            seal(b, 3)
-            upgrade(a)
-            b.stop("proj1", "log1")
-            a.stop("proj1", "log1")
-            for folder in a.dir / "log1", a.dir / "proj1", *a.markers.iterdir():
-                shutil.rmtree(folder)
-            shutil.copytree(b.dir / "log1", a.dir / "log1")
+    with mistaken_for_drill(THIS_BUILD if CONTROL else "0.3.0", begin, lambda b: seal(b, 3)) as a:
         subprocess.run(["tar", "-xzf", a.dir / "bundles/log1.tar.gz", "-C", a.dir], check=True)
         a.start("log1", "proj1")
         wait_for(

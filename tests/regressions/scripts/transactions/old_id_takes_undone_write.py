@@ -1,16 +1,17 @@
 """Under an id that 0.3.0 stored, a transaction that keeps what the first try undid is acknowledged, and not written.
 
-Expected: 22023 (P15), as from 0.3.0 and as for a new record. $OLD_DAYBOOK is the 0.3.0 binary.
+Expected: 22023 (P15), as from 0.3.0 and as for a new record.
 CONTROL=1 has the new binary store the id.
 """
 
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
+A, B = "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)"
 
 
 def attempt(c: Cluster, request_id: str, *statements: str) -> list[str]:
@@ -29,19 +30,15 @@ def attempt(c: Cluster, request_id: str, *statements: str) -> list[str]:
     return answers
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE t (k INT PRIMARY KEY)")
+    assert attempt(c, "r", "SAVEPOINT s", A, "ROLLBACK TO s", B, "COMMIT")[-1] == "COMMIT"
+
+
 def check() -> list[str]:
-    new = rig.DAYBOOK
-    rig.DAYBOOK = new if CONTROL else os.environ["DAYBOOK_THIRD"]
-    a, b = "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)"
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE t (k INT PRIMARY KEY)")
-        assert attempt(c, "r", "SAVEPOINT s", a, "ROLLBACK TO s", b, "COMMIT")[-1] == "COMMIT"
-        c.stop(*c.ports)
-        rig.DAYBOOK = new
-        c.start(*c.ports)
-        c.settle()
-        answers = attempt(c, "r", "SAVEPOINT s", a, "RELEASE s", b, "COMMIT")
+    with Stored(THIS_BUILD if CONTROL else "0.3.0", make) as c:
+        answers = attempt(c, "r", "SAVEPOINT s", A, "RELEASE s", B, "COMMIT")
         with c.connect() as db:
             rows = db.execute("SELECT k FROM t").fetchall()
         return [f"inserts of 1 and 2 were answered {answers}, and the table has {rows}"] * (

@@ -1,8 +1,8 @@
-"""The corrections of 0.5.0 come before the cluster version has risen, or break the receipts of 0.4.0.
+"""The corrections of 0.5.0 do not hold at the positions of 0.4.0, or break its receipts.
 
-Steps: 0.4.0 answers some questions and signs receipts. One projection is upgraded, and then all nodes.
-Expected: beside 0.4.0, its answers or a refusal, and receipts of version 1 that both sign. Afterwards the corrected answers,
-at the old positions too, in receipts of version 2. Every receipt replays, and the verdict says if today's answer differs.
+Steps: 0.4.0 answers some questions and signs receipts. Upgrade.
+Expected: the corrected answers, at the old positions too, in receipts of version 2. Every receipt replays, and the verdict
+says if today's answer differs.
 CONTROL=1 asks only what has not changed.
 """
 
@@ -13,11 +13,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
-import rig
 from rig import Cluster, daybook, run, wait_for
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FOURTH"]
 
 Answer = list[tuple[str, ...]] | str
 
@@ -86,15 +85,15 @@ def sign(c: Cluster, name: str, case: Case, position: int) -> Path:
     return path
 
 
-def upgrade(c: Cluster, *nodes: str) -> None:
-    c.stop(*nodes)
-    c.start(*nodes)
-    wait_for("every node", lambda: all(it["state"] == "serving" for it in c.status().values()))
-
-
-def version(c: Cluster, node: str) -> int:
-    [(receipt,)] = c.connect(node).execute("SELECT daybook.receipt('SELECT 1', '{}', NULL)")
-    return int(json.loads(receipt)["version"])
+def make(c: Cluster) -> object:
+    last, cases = write_history(c)
+    assert [ask(c, "proj1", it.sql) for it in cases] == [it.old for it in cases]
+    # Each with its version, and the rows in it.
+    receipts = [(sign(c, f"old{n}", it, last), it, 1, it.old) for n, it in enumerate(cases)]
+    recorded = "SELECT max(entry) FROM daybook.reads WHERE statement = 'SELECT * FROM who'"
+    if not CONTROL:
+        wait_for("its record", lambda: ask(c, "proj1", recorded) != [(None,)])
+    return last, cases, receipts
 
 
 def check() -> list[str]:
@@ -103,24 +102,8 @@ def check() -> list[str]:
     def expect(what: str, got: object, expected: object) -> None:
         wrong.extend([f"{what}: expected {expected}, got {got}"] * (got != expected))
 
-    rig.DAYBOOK = OLD
-    with Cluster(projections=2) as c:
-        last, cases = write_history(c)
-        # Each with its version, and the rows in it.
-        receipts = [(sign(c, f"old{n}", it, last), it, 1, it.old) for n, it in enumerate(cases)]
-
-        rig.DAYBOOK = NEW
-        upgrade(c, "proj1")
-        for n, case in enumerate(cases):
-            is_refused = isinstance(case.new, str)
-            got = ask(c, "proj1", case.sql)
-            expect(f"beside 0.4.0, {case.sql}", got, case.new if is_refused else case.old)
-            if not is_refused:
-                receipts.append((sign(c, f"mixed{n}", case, last), case, 1, case.old))
-
-        [(mixed,)] = c.connect().execute("SELECT max(entry) FROM daybook.reads")
-        upgrade(c, "log1", "proj2")
-        wait_for("version 6", lambda: all(version(c, node) == 2 for node in c.projections))
+    with Stored("0.4.0", make, projections=2) as c:
+        last, cases, receipts = c.made
         for n, case in enumerate(cases):
             expect(case.sql, ask(c, "proj2", case.sql), case.new)
             if not isinstance(case.new, str):
@@ -132,10 +115,6 @@ def check() -> list[str]:
             settled = [at for (at,) in c.connect().execute(readers)]
             expect("the first read of a diff is settled at", settled[0], None)
             expect("a later one can be settled", any(settled), True)
-            earlier = readers.replace("WHERE", f"AS OF POSITION {mixed} WHERE")
-            got = ask(c, "proj1", earlier)
-            expect("as of before the rise, they are settled at", set(got), {(None,)})
-
         c.stop(*c.processes)
         verify = ("receipt", "verify", "--keys", c.config, "--log", c.dir / "log1")
         for path, case, number, rows in receipts:

@@ -1,7 +1,7 @@
-"""While one log replica runs 0.5.0, an upgraded one with an unopenable file never comes back. Needs cc and $DAYBOOK_FIFTH.
+"""While one log replica runs 0.6.0, an upgraded one with an unopenable file never comes back. Needs cc and $DAYBOOK_SIXTH.
 
 Promise: a damaged file is replaced (guarantees; log's README: once a majority of others has synced everything).
-Steps: a cluster of 0.5.0 with three log replicas. Every node but log3 is upgraded, as step 3 of operations.md advises.
+Steps: a cluster of 0.6.0 with three log replicas. Every node but log3 is upgraded, as step 3 of operations.md advises.
 log1 restarts, and gets EIO on opening its open segment. log2 and log3 are well, and have the whole log.
 Expected: it sets the file aside and is sound within seconds, as in the build before. Got: it waits for ever.
 CONTROL=1 upgrades log3 too.
@@ -37,7 +37,7 @@ int open64(const char *path, int flags, ...) {
 
 
 def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
+    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_SIXTH"]
     with Cluster(logs=3) as c:
         shim, flag = c.scratch / "shim.so", c.scratch / "flag"
         compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", str(shim)]

@@ -1,22 +1,21 @@
 """W175: a log that an old release began is trimmed, and every replica must then start from its own folder.
 
-Needs DAYBOOK_FIRST, DAYBOOK_OLD, DAYBOOK_THIRD and DAYBOOK_FOURTH, which each begin a log, and DAYBOOK_FIFTH.
-Steps: the old release seals three segments. 0.5.0 trims but keeps the last, and so leaves folders that it cannot start on.
-This build starts on them while the archives are away. Then log3 gets an empty disk, and the rest of the old log is trimmed.
+Steps: the old release seals three segments. This build trims but keeps the last, and restarts while the archives are away.
+Then log3 gets an empty disk, and the rest of the old log is trimmed. One more log of 0.3.0 was trimmed so by 0.5.0,
+which left folders that it could not start on.
 Expected: after each step every replica restarts, every folder verifies, and the old entries and their proofs are unchanged.
 Got: with a log from before 0.4.0, every replica exits at the first start.
 """
 
-import os
 import shutil
+from pathlib import Path
 from typing import Any
 
-import rig
 from rig import Cluster, daybook, run, wait_for
+from stored import Stored, add_scan, switch_to
 from trimming import Archives
 
-NEW = rig.DAYBOOK
-RELEASES = ["DAYBOOK_FIRST", "DAYBOOK_OLD", "DAYBOOK_THIRD", "DAYBOOK_FOURTH"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 QUERIES = [
     "SELECT position, hash FROM daybook.log WHERE position <= 20 ORDER BY 1",
     "SELECT * FROM daybook.inclusion_proof(3, 20)",
@@ -49,10 +48,9 @@ def seal_three(c: Cluster) -> None:
         )
 
     with c.connect() as db:
-        db.execute("CREATE TABLE scans (id TEXT PRIMARY KEY, scan TEXT)")
+        db.execute("CREATE TABLE scans (scan BYTEA)")
         while not is_enough():
-            scan = os.urandom(200_000).hex()
-            db.execute("INSERT INTO scans VALUES (%s, %s)", [scan[:32], scan])
+            add_scan(db)
 
 
 def evidence(c: Cluster) -> list[Any]:
@@ -60,18 +58,23 @@ def evidence(c: Cluster) -> list[Any]:
         return [db.execute(query).fetchall() for query in QUERIES]
 
 
-def restart(c: Cluster, archives: Archives) -> list[str]:
-    c.stop(*c.ports)
-    checks = [daybook("verify", "--data", c.dir / name, "--keys", c.dir) for name in c.logs]
-    for place in (archives.one, archives.two):
-        place.rename(place.with_suffix(".away"))
+def start_logs(c: Cluster) -> list[str]:
     c.start(*c.logs)
     wait_for(
         "the replicas",
         lambda: all(not c.alive(it) or c.status()[it]["state"] == "serving" for it in c.logs),
     )
-    if ended := [name for name in c.logs if not c.alive(name)]:
-        return [f"{it} exits: {c.output(it).read_text().splitlines()[-1]}" for it in ended]
+    ended = [name for name in c.logs if not c.alive(name)]
+    return [f"{it} exits: {c.output(it).read_text().splitlines()[-1]}" for it in ended]
+
+
+def restart(c: Cluster, archives: Archives) -> list[str]:
+    c.stop(*c.ports)
+    checks = [daybook("verify", "--data", c.dir / name, "--keys", c.dir) for name in c.logs]
+    for place in (archives.one, archives.two):
+        place.rename(place.with_suffix(".away"))
+    if wrong := start_logs(c):
+        return wrong
     for place in (archives.one, archives.two):
         place.with_suffix(".away").rename(place)
     c.start(*c.projections)
@@ -79,23 +82,38 @@ def restart(c: Cluster, archives: Archives) -> list[str]:
     return [f"verify fails: {it.stderr}" for it in checks if it.returncode]
 
 
-def check(release: str) -> list[str]:
-    rig.DAYBOOK = os.environ[release]
-    with Cluster(logs=3) as c:
-        seal_three(c)
-        c.stop(*c.ports)
-        newest = [max((c.dir / name).glob("*.sealed")) for name in c.logs]
-        keep_mib = mib_for_newest(sealed_bytes(c))
-        rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
-        c.start(*c.ports)
-        c.settle()
-        wait_for("version 6", lambda: c.status()["proj1"]["cluster_version"] >= 6)
-        before, archives = evidence(c), Unfilled(c)
-        archives.run("trim", "--keep-mib", keep_mib, "--keys", archives.safe).check_returncode()
-        wait_for("floors", lambda: all(archives.floors()))
-        assert all(file.exists() for file in newest)
+def trim_all_but_newest(c: Cluster) -> tuple[Archives, list[Path]]:
+    newest = [max((c.dir / name).glob("*.sealed")) for name in c.logs]
+    keep_mib, archives = mib_for_newest(sealed_bytes(c)), Unfilled(c)
+    archives.run("trim", "--keep-mib", keep_mib, "--keys", archives.safe).check_returncode()
+    wait_for("floors", lambda: all(archives.floors()))
+    assert all(file.exists() for file in newest)
+    return archives, newest
 
-        rig.DAYBOOK = NEW
+
+def make_trimmed(c: Cluster) -> None:
+    seal_three(c)
+    c.stop(*c.ports)
+    switch_to("0.5.0")
+    c.start(*c.ports)
+    c.settle()
+    wait_for("version 6", lambda: c.status()["proj1"]["cluster_version"] >= 6)
+    archives, _ = trim_all_but_newest(c)
+    c.stop(*c.ports)
+    for place in (archives.one, archives.two):
+        shutil.rmtree(place)
+
+
+def check_trimmed() -> list[str]:
+    with Stored("0.3.0", make_trimmed, logs=3, case="by_0.5.0", starts=False) as c:
+        checks = [daybook("verify", "--data", c.dir / name, "--keys", c.dir) for name in c.logs]
+        return start_logs(c) + [f"verify fails: {it.stderr}" for it in checks if it.returncode]
+
+
+def check(release: str) -> list[str]:
+    with Stored(release, seal_three, logs=3) as c:
+        before = evidence(c)
+        archives, newest = trim_all_but_newest(c)
 
         def replace_disk() -> None:
             c.stop("log3")
@@ -116,4 +134,8 @@ def check(release: str) -> list[str]:
         return []
 
 
-run(lambda: [f"{release}: {line}" for release in RELEASES for line in check(release)])
+run(
+    lambda: (
+        [f"{release}: {line}" for release in RELEASES for line in check(release)] + check_trimmed()
+    )
+)

@@ -1,18 +1,13 @@
-"""Beside a member of 0.4.0, a listing or a feed has other bytes than 0.4.0's, or something is stored that it cannot read.
+"""A history or a feed that 0.4.0 stored has other rows after the upgrade, or cannot be used in the later forms.
 
-Steps: on 0.4.0, change keys and reload tables, and move the horizon past that. Upgrade the projection, and later the log replica.
-Expected in between: 0.4.0's listings, a start in a query, YD002 for a count, and 0A000 for a new form in a view, a grant or a receipt.
-Afterwards: `initial` rows, and all of those forms. CONTROL=1 goes straight to afterwards.
+Steps: on 0.4.0, change keys and reload tables, and move the horizon past that. Upgrade.
+Expected: `initial` rows, YD002 for a count with no start, and a start in a query, a view, a grant and a receipt.
 """
 
-import os
-
 import psycopg
-import rig
-from rig import Cluster, run, wait_for
+from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FOURTH"]
-CONTROL = os.environ.get("CONTROL") == "1"
 FILL = "INSERT INTO @ SELECT generate_series(1, 2000), 100;"
 RELOAD = "TRUNCATE @; INSERT INTO @ SELECT generate_series(2, 2001), 250;"
 KEYLESS, KEY = "CREATE TABLE @ (id INT, n INT);", "ALTER TABLE @ ADD PRIMARY KEY (id);"
@@ -47,47 +42,31 @@ def ask(c: Cluster, sql: str) -> object:
         return result.fetchall() if result.description else []
 
 
-def upgrade(c: Cluster, *names: str) -> None:
-    c.stop(*names)
-    c.start(*names)
-    c.settle()
+def make(c: Cluster) -> str | None:
+    with c.connect() as db:
+        for table, story in STORIES.items():
+            for script in story:
+                db.execute(script.replace("@", table).encode())
+        at = db.info.parameter_status("daybook.position")
+        db.execute(f"CALL daybook.advance_horizon({at})".encode())
+        for script in SWAPS:
+            db.execute(script.encode())
+    return at
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            for table, story in STORIES.items():
-                for script in story:
-                    db.execute(script.replace("@", table).encode())
-            at = db.info.parameter_status("daybook.position")
-            db.execute(f"CALL daybook.advance_horizon({at})".encode())
-            for script in SWAPS:
-                db.execute(script.encode())
-        swapped = f"SELECT op, new ->> 'id' FROM daybook.changes({at}, 'swapped')"
-        listings = [f"SELECT * FROM history('{table}')" for table in STORIES]
-        expected = {sql: ask(c, sql) for sql in listings}
-        assert all(isinstance(rows, list) and len(rows) == 2000 for rows in expected.values())
-        expected |= {STARTED: [(2000,)], "SELECT count(*) FROM history('added')": "YD002"}
-        expected |= {swapped: ask(c, swapped)}
-        expected |= dict.fromkeys(STORING, "0A000")
-        rig.DAYBOOK = NEW
-        upgrade(c, *c.projections)
-        wrong = [
-            f"before version 6, {sql} gave {str(got)[:200]}"
-            for sql, answer in expected.items()
-            if not CONTROL and (got := ask(c, sql)) != answer
-        ]
-        upgrade(c, *c.logs)
-        wait_for("version 6", lambda: ask(c, STORING[0]) == [])
+    with Stored("0.4.0", make) as c:
+        swapped = f"SELECT op, new ->> 'id' FROM daybook.changes({c.made}, 'swapped')"
+        counts = {STARTED: [(2000,)], "SELECT count(*) FROM history('added')": "YD002"}
+        wrong = [f"{sql} gave {got}" for sql, it in counts.items() if (got := ask(c, sql)) != it]
         for sql in STORING:
-            wrong += [f"in version 6, {sql} is refused"] * isinstance(ask(c, sql), str)
+            wrong += [f"{sql} is refused"] * isinstance(ask(c, sql), str)
         for table in STORIES:
             got = ask(c, f"SELECT _op FROM history('{table}')")
             wrong += [f"{table} has more than initial rows"] * (got != [("initial",)] * 2000)
         got = ask(c, swapped)
         is_corrected = got == [("insert", "1"), ("delete", None), ("insert", "2")]
-        wrong += [f"in version 6, {swapped} gave {got}"] * (not is_corrected)
+        wrong += [f"{swapped} gave {got}"] * (not is_corrected)
         return wrong
 
 

@@ -1,6 +1,6 @@
-"""While one log replica runs 0.5.0, an upgraded one with a hole below the floor stays out. Needs $DAYBOOK_FIFTH.
+"""While one log replica runs 0.6.0, an upgraded one with a hole below the floor stays out. Needs $DAYBOOK_SIXTH.
 
-Promises: P153, P69. Steps: those of hole_below_floor_needs_archive.py, but log1 still runs 0.5.0.
+Promises: P153, P69. Steps: those of hole_below_floor_needs_archive.py, but log1 still runs 0.6.0.
 Expected: log3 takes the leader's floor. Got: it waits. CONTROL=1 upgrades log1 too.
 """
 
@@ -15,7 +15,7 @@ from trimming import Archives
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
+NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_SIXTH"]
 rig.DAYBOOK = OLD
 
 

@@ -1,6 +1,6 @@
 """During an upgrade, one full disk and one reboot stop all writes, though either release alone goes on (P68, P74).
 
-Steps: three log replicas, led by log1. log3's disk is full. log2 reboots. OLD names the nodes that still run 0.5.0 (default log1; or log3).
+Needs DAYBOOK_SIXTH. Steps: three log replicas, led by log1. log3's disk is full. log2 reboots. OLD names the nodes that still run 0.6.0 (default log1; or log3).
 Expected: log2 rejoins, and writes go on. Got: none until space is freed. CONTROL=1 upgrades all three.
 """
 
@@ -9,7 +9,7 @@ import time
 
 import rig
 from rig import daybook, run
-from sick import CONTROL, FIFTH, Sick
+from sick import CONTROL, SIXTH, Sick
 
 
 def mix(c: Sick) -> None:
@@ -17,7 +17,7 @@ def mix(c: Sick) -> None:
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = FIFTH
+    rig.DAYBOOK = SIXTH
     with Sick(logs=3, before_start=mix) as c:
         daybook("lead", "--config", c.config, "log1").check_returncode()
         c.connect().execute("CREATE TABLE t (id int)")

@@ -1,6 +1,5 @@
 """A check or a policy that 0.5.0 stored spells only built-in types, for everybody (P20, P114, P181).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
 Steps: 0.5.0 stores ones that spell a type. Upgrade, and use each under two paths.
 Expected: a built-in type passes. An enum's row is never saved.
 CONTROL=1 leaves the enum out.
@@ -10,10 +9,9 @@ import os
 from contextlib import suppress
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 TYPES = ["integer", "bpchar[]"] + ["public.state"] * (os.environ.get("CONTROL") != "1")
 UNSPELT = (psycopg.errors.FeatureNotSupported, psycopg.errors.UndefinedObject)
 REFUSALS = {
@@ -31,14 +29,13 @@ CREATE TABLE named (name text CHECK (name::regtype IS NOT NULL));
 GRANT ALL ON named, spelt, formatted, guarded TO clerk"""
 
 
+def make(c: Cluster) -> None:
+    c.connect().execute(SCHEMA)
+
+
 def check() -> list[str]:
-    wrong, rig.DAYBOOK = [], OLD
-    with Cluster() as c:
-        c.connect().execute(SCHEMA)
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    wrong = []
+    with Stored("0.5.0", make) as c:
         db = c.connect()
         for path in "public", "":
             db.execute(f"SET ROLE clerk; SET search_path = '{path}'")

@@ -1,6 +1,5 @@
 """A true repeat of a request that 0.5.0 stored gets 22023, if it has an EXECUTE (P14, P16).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
 0.5.0 commits `EXECUTE ins(current_schema)` under a request id, and the same with `daybook.table_id('t')` and
 `pg_typeof(1)`. Upgrade, and send the same text again.
 Expected: the first results. Got: 22023, "used for different statements".
@@ -10,11 +9,10 @@ CONTROL=1 makes the first tries on the new release.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 PREPARE = "PREPARE ins(text) AS INSERT INTO t VALUES ($1) RETURNING v"
 REQUESTS = [
     f"SET daybook.request_id = 'r{n}'; EXECUTE ins({it})"
@@ -34,22 +32,18 @@ def ask(db: psycopg.Connection, sql: str) -> object:
         return f"{error.sqlstate}: {error.diag.message_primary}"
 
 
-def upgrade(c: Cluster) -> None:
-    c.stop(*c.ports)
-    rig.DAYBOOK = NEW
-    c.start(*c.ports)
-    c.settle()
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute("CREATE TABLE t (v text)")
+        db.execute(PREPARE)
+        first = {sql: ask(db, sql) for sql in REQUESTS}
+        assert all(isinstance(it, list) for it in first.values()), first
+    return first
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = NEW if CONTROL else OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE t (v text)")
-            db.execute(PREPARE)
-            first = {sql: ask(db, sql) for sql in REQUESTS}
-            assert all(isinstance(it, list) for it in first.values()), first
-        upgrade(c)
+    with Stored(THIS_BUILD if CONTROL else "0.5.0", make) as c:
+        first = c.made
         db = c.connect()
         db.execute(PREPARE)
         return [

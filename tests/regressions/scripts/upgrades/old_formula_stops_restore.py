@@ -1,28 +1,26 @@
 """PostgreSQL refuses the dump of a formula that 0.5.0 stored with a cast of an array of enums (P170).
 
-Needs DAYBOOK_FIFTH. Steps: that release stores the formula. Upgrade, dump, and restore.
+Steps: that release stores the formula. Upgrade, dump, and restore.
 Expected: a restore. Got: "generation expression is not immutable". CONTROL=1 leaves out the cast.
 """
 
 import os
 
-import rig
 from dumping import command
 from rig import Cluster, run
 from servers import postgres
+from stored import Stored
 
-NEW, CAST = rig.DAYBOOK, "" if os.environ.get("CONTROL") == "1" else "::text[]"
+CAST = "" if os.environ.get("CONTROL") == "1" else "::text[]"
+
+
+def make(c: Cluster) -> None:
+    c.connect().execute(f"""CREATE TYPE flag AS ENUM ('cold');
+        CREATE TABLE rx (flags flag[], is_cold bool GENERATED ALWAYS AS ('cold' = ANY (flags{CAST})) STORED)""")
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
-    with Cluster() as c, postgres() as target:
-        c.connect().execute(f"""CREATE TYPE flag AS ENUM ('cold');
-            CREATE TABLE rx (flags flag[], is_cold bool GENERATED ALWAYS AS ('cold' = ANY (flags{CAST})) STORED)""")
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.5.0", make) as c, postgres() as target:
         file = str(c.scratch / "dump")
         command("pg_dump", "-Fc", "-f", file, c.url).check_returncode()
         done = command("pg_restore", "--exit-on-error", "-d", target, file)

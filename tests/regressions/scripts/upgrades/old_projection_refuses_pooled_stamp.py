@@ -1,11 +1,11 @@
 """During the upgrade, PgBouncer throws out a client whose last write had a request id (P74, P141).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
+Needs DAYBOOK_SIXTH, the binary of 0.6.0.
 Steps: PgBouncer, in transaction mode, has one connection to each of two projections, through a load balancer.
 proj1 is upgraded. Nothing is restarted after that. A client sends `SET LOCAL daybook.request_id = ...; INSERT ...`
 in one message, as docs/retries.md allows, and then `SELECT 1`. It does so 20 times.
 
-Expected: no error, as with 0.5.0 on both, or this build on both.
+Expected: no error, as with 0.6.0 on both, or this build on both.
 Got: 08P01, "invalid server parameter", and the connection is closed, each time that the client goes from proj1 to proj2.
 
 CONTROL=1 upgrades nothing. CONTROL=2 upgrades both projections.
@@ -50,7 +50,7 @@ def balance(port: int, targets: list[int]) -> None:
 
 
 def check() -> list[str]:
-    rig.DAYBOOK, wrong = os.environ["DAYBOOK_FIFTH"], []
+    rig.DAYBOOK, wrong = os.environ["DAYBOOK_SIXTH"], []
     with Cluster(projections=2) as c:
         c.connect().execute(
             "CREATE TABLE rx (n int); CREATE ROLE app LOGIN PASSWORD 'pw'; GRANT ALL ON rx TO app"

@@ -1,6 +1,5 @@
 """A true receipt of 0.5.0 fails its replay, if a policy asks about a role that was gone (P42; docs/row-security.md: it "replays whatever has changed since").
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
 On 0.5.0, a policy is `pg_has_role('auditors', 'MEMBER') OR shop = current_user`, and `auditors` has been
 dropped. A clerk takes a receipt. The new release replays it.
 Expected: it verifies. Got: FAILED. The clerk's live queries get 42704 from the upgrade on, which the manual
@@ -11,11 +10,10 @@ CONTROL=1 keeps the role.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, daybook, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 SCHEMA = """CREATE ROLE clerk LOGIN PASSWORD 'pw'; CREATE ROLE auditors;
 CREATE TABLE rx (id int PRIMARY KEY, shop text); INSERT INTO rx VALUES (1, 'clerk'), (2, 'other');
 GRANT SELECT ON rx TO clerk; ALTER TABLE rx ENABLE ROW LEVEL SECURITY;
@@ -36,24 +34,20 @@ def ask(db: psycopg.Connection, sql: str) -> object:
         return f"{error.sqlstate}: {error.diag.message_primary}"
 
 
-def upgrade(c: Cluster) -> None:
-    c.stop(*c.ports)
-    rig.DAYBOOK = NEW
-    c.start(*c.ports)
-    c.settle()
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(SCHEMA)
+    receipt = c.scratch / "receipt.json"
+    with c.connect(user="clerk", password="pw") as db:
+        first = db.execute(QUERY).fetchall()
+        [(text,)] = db.execute("SELECT daybook.receipt(%s, NULL, NULL)::text", [QUERY])
+        receipt.write_text(text)
+    return receipt, first
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(SCHEMA)
-        receipt = c.scratch / "receipt.json"
-        with c.connect(user="clerk", password="pw") as db:
-            first = db.execute(QUERY).fetchall()
-            [(text,)] = db.execute("SELECT daybook.receipt(%s, NULL, NULL)::text", [QUERY])
-            receipt.write_text(text)
-        upgrade(c)
+    with Stored("0.5.0", make) as c:
+        receipt, first = c.made
         with c.connect(user="clerk", password="pw") as db:
             got = ask(db, QUERY)
         print(f"the query gave {first}, and now {got}")

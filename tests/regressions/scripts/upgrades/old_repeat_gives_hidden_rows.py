@@ -1,6 +1,6 @@
 """A repeat of a request that 0.5.0 stored gives no row that a membership, or the request itself, has hidden (P141).
 
-Needs DAYBOOK_FIFTH. Steps: on that release, a clerk's requests read under policies and through a view. One goes on to
+Steps: on that release, a clerk's requests read under policies and through a view. One goes on to
 delete its own staff row. After the upgrade she joins a role that the others exclude.
 Expected: 40003 for those, and the rows for each request that nothing has hidden. Got: the rows for all.
 CONTROL=1 deletes no row, and joins no role.
@@ -9,11 +9,11 @@ CONTROL=1 deletes no row, and joins no role.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 from tries import differs
 
-NEW, CONTROL = rig.DAYBOOK, os.environ.get("CONTROL") == "1"
+CONTROL = os.environ.get("CONTROL") == "1"
 POLICIES = {
     "unless_trainee": "NOT pg_has_role('trainee', 'member')",
     "if_nurse": "pg_has_role('nurse', 'member')",
@@ -43,23 +43,21 @@ def ask(c: Cluster, number: int) -> object:
             return error.sqlstate
 
 
+def make(c: Cluster) -> None:
+    db = c.connect()
+    db.execute("""CREATE ROLE trainee; CREATE ROLE nurse; CREATE ROLE clerk LOGIN PASSWORD 'pw'; GRANT nurse TO clerk;
+        CREATE TABLE staff (id int PRIMARY KEY, name text); INSERT INTO staff VALUES (1), (2), (4);
+        CREATE TABLE notes (n int); CREATE TABLE rx (n int); INSERT INTO rx VALUES (7);
+        CREATE VIEW shown AS SELECT n FROM rx WHERE NOT pg_has_role('trainee', 'member');
+        GRANT ALL ON staff, notes, shown TO clerk""")
+    for table, test in POLICIES.items():
+        db.execute(f"""CREATE TABLE {table} (n int); INSERT INTO {table} VALUES (7); GRANT SELECT ON {table} TO clerk;
+            ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON {table} USING ({test})""")
+    assert all(ask(c, number) == [(7,)] for number in range(len(REQUESTS)))
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
-    with Cluster() as c:
-        db = c.connect()
-        db.execute("""CREATE ROLE trainee; CREATE ROLE nurse; CREATE ROLE clerk LOGIN PASSWORD 'pw'; GRANT nurse TO clerk;
-            CREATE TABLE staff (id int PRIMARY KEY, name text); INSERT INTO staff VALUES (1), (2), (4);
-            CREATE TABLE notes (n int); CREATE TABLE rx (n int); INSERT INTO rx VALUES (7);
-            CREATE VIEW shown AS SELECT n FROM rx WHERE NOT pg_has_role('trainee', 'member');
-            GRANT ALL ON staff, notes, shown TO clerk""")
-        for table, test in POLICIES.items():
-            db.execute(f"""CREATE TABLE {table} (n int); INSERT INTO {table} VALUES (7); GRANT SELECT ON {table} TO clerk;
-                ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON {table} USING ({test})""")
-        assert all(ask(c, number) == [(7,)] for number in range(len(REQUESTS)))
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.5.0", make) as c:
         if not CONTROL:
             c.connect().execute("GRANT trainee TO clerk")
         return [

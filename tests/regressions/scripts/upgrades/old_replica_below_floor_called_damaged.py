@@ -1,6 +1,5 @@
 """`verify` calls a sound replica damaged, if it took a floor while it still had an open segment of 0.3.0.
 
-Needs DAYBOOK_THIRD and DAYBOOK_FOURTH.
 Promises: P91 (`verify` passes a sound folder), P163 and P222.
 Steps: 0.3.0 begins a cluster. It is upgraded and trimmed. log3 rejoins on its folder from before that, and is stopped in order.
 Expected: its folder verifies. Got: "the log is damaged at position N", in that segment.
@@ -11,29 +10,23 @@ import os
 import shutil
 import time
 
-import rig
 from rig import Cluster, daybook, run, wait_for
+from stored import Stored, seal
 from trimming import Archives
 
-NEW = rig.DAYBOOK
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def make(c: Cluster) -> None:
+    c.connect().execute("CREATE TABLE scans (scan BYTEA)")
+    seal(c, 1)
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = os.environ[
-        "DAYBOOK_FOURTH" if os.environ.get("CONTROL") == "1" else "DAYBOOK_THIRD"
-    ]
-    with Cluster(logs=3) as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE scans (id TEXT PRIMARY KEY, scan TEXT)")
-            while not any((c.dir / "log3").glob("*.sealed")):
-                scan = os.urandom(200_000).hex()
-                db.execute("INSERT INTO scans VALUES (%s, %s)", [scan[:32], scan])
-        c.stop(*c.ports)
+    with Stored("0.4.0" if CONTROL else "0.3.0", make, logs=3, starts=False) as c:
         shutil.copytree(c.dir / "log3", c.scratch / "copy")
-        rig.DAYBOOK = NEW
         c.start(*c.ports)
-        c.settle()
-        wait_for("version 6", lambda: c.status()["proj1"]["cluster_version"] >= 6)
+        c.settle_upgraded()
         end = c.status()["log3"]["commit_position"]
         archives = Archives(c)
         archives.trim()

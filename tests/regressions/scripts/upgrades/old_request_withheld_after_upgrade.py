@@ -1,20 +1,16 @@
 """After the upgrade, true repeats of requests that 0.5.0 stored get 40003 for the loss of something else, or of nothing (P14, P141).
 
-Needs DAYBOOK_FIFTH. Steps: 0.5.0 stores a request, and its projection is upgraded.
+Steps: 0.5.0 stores a request, and is upgraded.
 (1) The request read AS OF a position, and before the request Ana had lost an unrelated table.
 (2) The same, but she never lost anything: 40 tables were made between that position and the request.
 (3) It read under a policy or (4) by column grants, and later she loses an unrelated table or group.
 Expected: the first rows. Got: 40003.
-CONTROL=1 stays on 0.5.0.
 """
 
-import os
-
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-CONTROL = os.environ.get("CONTROL") == "1"
 BASE = """CREATE ROLE ana LOGIN PASSWORD 'pw'; CREATE TABLE visit (n int); GRANT ALL ON visit TO ana;
     CREATE TABLE rx (id int PRIMARY KEY, ward text, drug text); INSERT INTO rx VALUES (1, 'north', 'secret')"""
 
@@ -30,8 +26,6 @@ def request(c: Cluster, *statements: str) -> object:
             return f"{error.sqlstate} {error.diag.message_primary}"
 
 
-OLD = os.environ["DAYBOOK_FIFTH"]
-NEW = OLD if CONTROL else rig.DAYBOOK
 GRANT = "CREATE TABLE other (n int); GRANT ALL ON rx, other TO ana;"
 LOSS = "REVOKE SELECT ON other FROM ana"
 PAST = ["SELECT drug FROM rx AS OF POSITION {past}"]
@@ -49,21 +43,20 @@ CASES = [
 ]
 
 
-def attempt(name: str, schema: str, statements: list[str], change: str) -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
+def attempt(name: str, schema: str, reads: list[str], change: str) -> list[str]:
+    def make(c: Cluster) -> tuple[list[str], object]:
         db = c.connect()
         db.execute(BASE)
         past = db.info.parameter_status("daybook.position")
-        statements = [it.format(past=past) for it in statements]
+        statements = [it.format(past=past) for it in reads]
         for it in schema.split(";"):
             db.execute(it)
         first = request(c, *statements)
         assert isinstance(first, list), first
-        rig.DAYBOOK = NEW
-        c.stop("proj1")
-        c.start("proj1")
-        c.settle()
+        return statements, first
+
+    with Stored("0.5.0", make, case=name.replace(" ", "_")) as c:
+        statements, first = c.made
         if change:
             c.connect().execute(change)
         again = request(c, *statements)

@@ -10,9 +10,11 @@ import contextlib
 import os
 
 import psycopg
-import rig
 import sqlalchemy as sa
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
+
+CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def attempt(c: Cluster) -> str:
@@ -32,20 +34,16 @@ def attempt(c: Cluster) -> str:
     return "committed"
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute(
+            "CREATE TABLE t (k INT UNIQUE, id SERIAL PRIMARY KEY); INSERT INTO t VALUES (1), (3)"
+        )
+    assert attempt(c) == "committed"
+
+
 def check() -> list[str]:
-    new = rig.DAYBOOK
-    if os.environ.get("CONTROL") != "1":
-        rig.DAYBOOK = os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(
-                "CREATE TABLE t (k INT UNIQUE, id SERIAL PRIMARY KEY); INSERT INTO t VALUES (1), (3)"
-            )
-        assert attempt(c) == "committed"
-        c.stop(*c.ports)
-        rig.DAYBOOK = new
-        c.start(*c.ports)
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.3.0", make) as c:
         answer = attempt(c)
         return [f"the exact retry of a committed request got {answer}"] * (answer != "committed")
 

@@ -7,12 +7,11 @@ CONTROL=1 has the new build store the id.
 """
 
 import contextlib
-import os
 
 import psycopg
-import rig
 import sqlalchemy as sa
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 from tries import CONTROL, differs, rows_of
 
 
@@ -33,20 +32,16 @@ def attempt(c: Cluster) -> str:
     return "committed"
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute(
+            "CREATE TABLE t (k INT UNIQUE, id SERIAL PRIMARY KEY); INSERT INTO t VALUES (1), (3)"
+        )
+    assert attempt(c) == "committed"
+
+
 def check() -> list[str]:
-    new = rig.DAYBOOK
-    if not CONTROL:
-        rig.DAYBOOK = os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(
-                "CREATE TABLE t (k INT UNIQUE, id SERIAL PRIMARY KEY); INSERT INTO t VALUES (1), (3)"
-            )
-        assert attempt(c) == "committed"
-        c.stop(*c.ports)
-        rig.DAYBOOK = new
-        c.start(*c.ports)
-        c.settle()
+    with Stored(THIS_BUILD if CONTROL else "0.3.0", make) as c:
         saved = "SELECT k, id, _position FROM t ORDER BY k"
         before, answer = rows_of(c, saved), attempt(c)
         says = "22023", f"committed at position {before[1][2]},", "its work is saved"

@@ -1,6 +1,5 @@
 """An upgrade ties a stored view's constant to public, whatever its author's path was (P42, P168; from W184's fix).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
 On 0.5.0, with the path `north, public` for author and reader alike, views use `'state'::regtype` and
 `'{rx}'::regclass[]`, which mean north's. Upgrade, and read them at the same position.
 Expected: the same rows. Got: silently public's namesake, or 42704 if there is none.
@@ -11,11 +10,10 @@ CONTROL=1 writes `north.` in the constants.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 PREFIX = "north." if CONTROL else ""
 PATH = "SET search_path = north, public"
 SCHEMA = f"""CREATE TYPE public.state AS ENUM ('x'); CREATE TABLE public.rx (other int);
@@ -39,25 +37,21 @@ def ask(db: psycopg.Connection, sql: str) -> object:
         return f"{error.sqlstate}: {error.diag.message_primary}"
 
 
-def upgrade(c: Cluster) -> None:
-    c.stop(*c.ports)
-    rig.DAYBOOK = NEW
-    c.start(*c.ports)
-    c.settle()
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        for sql in ("CREATE SCHEMA north", PATH, SCHEMA):
+            db.execute(sql)
+        at = db.info.parameter_status("daybook.position")
+        queries = [
+            f"SELECT * FROM {it} AS OF POSITION {at}" for it in ("namesake", "alone", "listed")
+        ]
+        first = {sql: db.execute(sql).fetchall() for sql in queries}
+    return first
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            for sql in ("CREATE SCHEMA north", PATH, SCHEMA):
-                db.execute(sql)
-            at = db.info.parameter_status("daybook.position")
-            queries = [
-                f"SELECT * FROM {it} AS OF POSITION {at}" for it in ("namesake", "alone", "listed")
-            ]
-            first = {sql: db.execute(sql).fetchall() for sql in queries}
-        upgrade(c)
+    with Stored("0.5.0", make) as c:
+        first = c.made
         db = c.connect()
         db.execute(PATH)
         wrong = [

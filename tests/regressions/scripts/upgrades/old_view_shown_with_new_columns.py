@@ -9,12 +9,11 @@ import os
 import subprocess
 
 import psycopg
-import rig
-from rig import Cluster, run, wait_for
+from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW = rig.DAYBOOK
-RELEASES = [os.environ["DAYBOOK_OLD"], os.environ["DAYBOOK_THIRD"], os.environ["DAYBOOK_FOURTH"]]
+RELEASES = ["0.2.0", "0.3.0", "0.4.0"]
 VIEWS = [
     "AS SELECT * FROM pt WHERE ward = 'a'",
     "AS SELECT * FROM (SELECT * FROM pt) s",
@@ -29,25 +28,22 @@ def contents(db: psycopg.Connection) -> list[object]:
     return [([column.name for column in it.description or []], it.fetchall()) for it in results]
 
 
+def make(c: Cluster) -> list[object]:
+    with c.connect() as db:
+        db.execute("""CREATE TABLE pt (id INT PRIMARY KEY, ward TEXT); CREATE TABLE bed (id INT PRIMARY KEY, note TEXT);
+            INSERT INTO pt VALUES (1, 'a'); INSERT INTO bed VALUES (1, 'x')""")
+        for n, view in enumerate(VIEWS):
+            db.execute(f"CREATE VIEW v{n} {view}")
+        if not CONTROL:
+            db.execute("ALTER TABLE pt ADD note TEXT DEFAULT 'private'")
+            db.execute("ALTER TABLE pt RENAME ward TO unit")
+        return contents(db)
+
+
 def saved_again(release: str) -> list[str]:
-    rig.DAYBOOK = release
-    with Cluster() as c:
+    with Stored(release, make) as c:
+        before = c.made
         with c.connect() as db:
-            db.execute("""CREATE TABLE pt (id INT PRIMARY KEY, ward TEXT); CREATE TABLE bed (id INT PRIMARY KEY, note TEXT);
-                INSERT INTO pt VALUES (1, 'a'); INSERT INTO bed VALUES (1, 'x')""")
-            for n, view in enumerate(VIEWS):
-                db.execute(f"CREATE VIEW v{n} {view}")
-            if not CONTROL:
-                db.execute("ALTER TABLE pt ADD note TEXT DEFAULT 'private'")
-                db.execute("ALTER TABLE pt RENAME ward TO unit")
-            before = contents(db)
-        c.stop("proj1", "log1")
-        rig.DAYBOOK = NEW
-        c.start("log1", "proj1")
-        c.settle()
-        with c.connect() as db:
-            version = "SELECT daybook.receipt('SELECT 1', '{}', NULL)::jsonb ->> 'version'"
-            wait_for("version 6", lambda: db.execute(version).fetchall() != [("1",)])
             for n in range(len(VIEWS)):
                 command = ["psql", "-X", c.conninfo(), "-c", f"\\sv v{n}"]
                 shown = subprocess.run(command, capture_output=True, text=True, check=True).stdout

@@ -1,6 +1,5 @@
 """One view of 0.5.0 that names a renamed schema makes `pg_views` fail for every view (P140, P42; from W184's fix).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
 On 0.5.0, a view has `'north'::regnamespace`, and the schema is then renamed, which that release allowed.
 Upgrade, and list the views' definitions.
 Expected: both views, perhaps with NULL for that one's text. Got: 3F000 for the whole query, with no word of
@@ -11,11 +10,10 @@ CONTROL=1 does not rename the schema.
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
 SCHEMA = "CREATE SCHEMA north; CREATE VIEW stale AS SELECT 'north'::regnamespace::oid; CREATE VIEW sound AS SELECT 1 AS n"
 SCHEMA += "" if CONTROL else "; ALTER SCHEMA north RENAME TO south"
 QUERY = "SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'"
@@ -33,20 +31,14 @@ def ask(db: psycopg.Connection, sql: str) -> object:
         return f"{error.sqlstate}: {error.diag.message_primary}"
 
 
-def upgrade(c: Cluster) -> None:
-    c.stop(*c.ports)
-    rig.DAYBOOK = NEW
-    c.start(*c.ports)
-    c.settle()
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute(SCHEMA)
+        assert len(db.execute(QUERY).fetchall()) == 2
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(SCHEMA)
-            assert len(db.execute(QUERY).fetchall()) == 2
-        upgrade(c)
+    with Stored("0.5.0", make) as c:
         got = ask(c.connect(), QUERY)
         return [f"pg_views gives {got}"] * isinstance(got, str)
 

@@ -1,7 +1,7 @@
-"""When version 7 rises, a pooled person passes to another client for good, and its owner writes on without it.
+"""When version 8 rises, a pooled person passes to another client for good, and its owner writes on without it.
 
-Needs DAYBOOK_FIFTH. Steps: the projection is upgraded, the log not yet. PgBouncer has one connection. Client a sends
-SET daybook.person = 'ann'. The log is upgraded, and version 7 rises. Then b reads, a writes, and b reads again.
+Needs DAYBOOK_SIXTH. Steps: the projection is upgraded, the log not yet. PgBouncer has one connection. Client a sends
+SET daybook.person = 'ann'. The log is upgraded, and version 8 rises. Then b reads, a writes, and b reads again.
 Expected, as on the build before: b works, and a gets 55000 or writes as ann.
 Got: a's row is saved with no person, and b, which set nothing, gets 55000 for every query until it reconnects.
 CONTROL=1 lets the version rise before the SET.
@@ -27,7 +27,7 @@ def sqlstate(db: psycopg.Connection, sql: str) -> str | None:
 
 
 def check() -> list[str]:
-    rig.DAYBOOK, wrong = os.environ["DAYBOOK_FIFTH"], []
+    rig.DAYBOOK, wrong = os.environ["DAYBOOK_SIXTH"], []
     with Cluster() as c:
 
         def upgrade(name: str) -> None:

@@ -1,8 +1,8 @@
-"""Before cluster version 7, behind PgBouncer, a write is saved under another client's person and reason.
+"""Before cluster version 8, behind PgBouncer, a write is saved under another client's person and reason.
 
-Needs DAYBOOK_FIFTH. Steps: a cluster of 0.5.0 has proj1 upgraded, and PgBouncer with one connection is in front of it.
+Needs DAYBOOK_SIXTH. Steps: a cluster of 0.6.0 has proj1 upgraded, and PgBouncer with one connection is in front of it.
 Alice sends SET daybook.person = 'alice', Bob sends his own, and Alice inserts a row.
-Expected: 55000 or her own name, as after version 7. Got: the row is Bob's. CONTROL=1 upgrades every node.
+Expected: 55000 or her own name, as after version 8. Got: the row is Bob's. CONTROL=1 upgrades every node.
 """
 
 import os
@@ -17,7 +17,7 @@ NEW = rig.DAYBOOK
 
 
 def check():
-    rig.DAYBOOK, wrong = os.environ["DAYBOOK_FIFTH"], []
+    rig.DAYBOOK, wrong = os.environ["DAYBOOK_SIXTH"], []
     with Cluster(projections=2) as c:
         c.connect().execute(
             "CREATE TABLE rx (n int); CREATE ROLE app LOGIN PASSWORD 'pw'; GRANT ALL ON rx TO app"

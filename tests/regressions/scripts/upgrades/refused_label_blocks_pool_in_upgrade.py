@@ -1,8 +1,8 @@
 """During the upgrade, one client's refused local reason makes every other client's write on that pooled connection fail.
 
-Needs DAYBOOK_FIFTH. Steps: a cluster of 0.5.0, whose projection is upgraded and whose log is not yet. PgBouncer has one connection.
+Needs DAYBOOK_SIXTH. Steps: a cluster of 0.6.0, whose projection is upgraded and whose log is not yet. PgBouncer has one connection.
 Client a sends `SET LOCAL daybook.reason` with no BEGIN, and gets 25P01. It leaves. Five new clients each send a plain INSERT.
-Expected: they are saved, as on 0.5.0, on the build before, and from version 7.
+Expected: they are saved, as on 0.6.0, on the build before, and from version 8.
 Got: 55000, "this write has no daybook.reason: a local one was refused before it", until somebody sends BEGIN there.
 CONTROL=1 leaves a's statement out.
 """
@@ -18,7 +18,7 @@ NEW = rig.DAYBOOK
 
 
 def check() -> list[str]:
-    rig.DAYBOOK, wrong = os.environ["DAYBOOK_FIFTH"], []
+    rig.DAYBOOK, wrong = os.environ["DAYBOOK_SIXTH"], []
     with Cluster() as c:
         c.connect().execute(
             "CREATE TABLE rx (n int); CREATE ROLE app LOGIN PASSWORD 'pw'; GRANT ALL ON rx TO app"

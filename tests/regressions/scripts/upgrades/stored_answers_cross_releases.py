@@ -1,10 +1,10 @@
 """A request's stored rows are repeated by another release than the one that stored them (P14, P141).
 
-Needs DAYBOOK_FIFTH, the binary of 0.5.0.
+Needs DAYBOOK_SIXTH, the binary of 0.6.0.
 Steps: one of two projections is upgraded. A clerk commits requests that read, on each. She loses a table
 that they never read, and later the one that they did.
 Expected: both projections give her the rows, and then both give 40003.
-CONTROL=1 runs 0.5.0 on both.
+CONTROL=1 runs 0.6.0 on both.
 """
 
 import os
@@ -13,7 +13,7 @@ import psycopg
 import rig
 from rig import Cluster, run
 
-OLD = os.environ["DAYBOOK_FIFTH"]
+OLD = os.environ["DAYBOOK_SIXTH"]
 NEW = OLD if os.environ.get("CONTROL") == "1" else rig.DAYBOOK
 SCHEMA = """CREATE TABLE rx (n int); CREATE TABLE other (n int); INSERT INTO rx VALUES (7);
     CREATE VIEW shown AS SELECT n FROM rx WHERE n > 0;

@@ -3,15 +3,11 @@
 Steps: under 0.3.0, store each form. Upgrade, give a view again, and convert a checked column.
 Expected: the old answers from the stored ones, also through a new view, and PostgreSQL's from new ones.
 
-DAYBOOK_THIRD names the binary of 0.3.0.
 """
 
-import os
-
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
 KELVIN, CAFE = "\u212a", "cafe\u0301"
 # Each is true in 0.3.0, and false in PostgreSQL.
 FORMS = [
@@ -32,21 +28,19 @@ QUERY = "SELECT ARRAY[" + ", ".join(IN_VIEWS) + "] AS a"
 DEFAULT = "ARRAY[" + ", ".join(FORMS) + "]"
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        test = f"n > 0 AND true = ALL ({DEFAULT})"
+        db.execute(f"CREATE TABLE t (n int CHECK ({test}), a bool[] DEFAULT {DEFAULT})".encode())
+        db.execute(f"CREATE VIEW v AS {QUERY}".encode())
+        db.execute(r"CREATE VIEW braces AS SELECT ARRAY['a' ~ '\u{61}']")
+        position = db.info.parameter_status("daybook.position")
+    return position
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            test = f"n > 0 AND true = ALL ({DEFAULT})"
-            db.execute(
-                f"CREATE TABLE t (n int CHECK ({test}), a bool[] DEFAULT {DEFAULT})".encode()
-            )
-            db.execute(f"CREATE VIEW v AS {QUERY}".encode())
-            db.execute(r"CREATE VIEW braces AS SELECT ARRAY['a' ~ '\u{61}']")
-            position = db.info.parameter_status("daybook.position")
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        position = c.made
         steps = {
             "SELECT * FROM v": True,
             "SELECT * FROM braces": True,

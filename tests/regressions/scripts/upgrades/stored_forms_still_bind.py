@@ -4,15 +4,11 @@ Steps: under 0.3.0, store each form and read the views. Upgrade, move on, and re
 Expected: the same rows and types, and a table that can be written and altered. A view that a member
 only renamed, before the horizon, still reads as its superuser.
 
-DAYBOOK_THIRD names the binary of 0.3.0.
 """
 
-import os
-
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
 VIEWS = [
     "SELECT nullif(r, 0) AS r, nullif(DATE '2026-03-03', TIMESTAMP '2026-03-04') AS d FROM t",
     "SELECT n / 2 AS n, count(*) FROM t GROUP BY (n)",
@@ -30,28 +26,28 @@ def answers(c: Cluster) -> list[object]:
         ]
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(
+            """CREATE TABLE t (n int, r real, s text CHECK (substring(s FROM '1' FOR '1') = 'a'),
+               at timestamptz DEFAULT 'now' CHECK (at < 'tomorrow'::date + 9));
+               INSERT INTO t VALUES (2, 19.99, 'abc'), (3, 0, 'abd');
+               CREATE ROLE dba SUPERUSER; CREATE ROLE m LOGIN PASSWORD 'pw'; GRANT dba TO m"""
+        )
+        for n, view in enumerate(VIEWS):
+            db.execute(f"CREATE VIEW v{n} AS {view}; ALTER VIEW v{n} OWNER TO dba".encode())
+        with c.connect(user="m", password="pw") as member:
+            for n in range(len(VIEWS)):
+                member.execute(f"ALTER VIEW v{n} RENAME TO w{n}".encode())
+        [(last,)] = db.execute("UPDATE t SET n = n WHERE n = 2 RETURNING _position")
+        db.execute(f"CALL daybook.advance_horizon({last})".encode())
+    before = answers(c)
+    return before
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(
-                """CREATE TABLE t (n int, r real, s text CHECK (substring(s FROM '1' FOR '1') = 'a'),
-                   at timestamptz DEFAULT 'now' CHECK (at < 'tomorrow'::date + 9));
-                   INSERT INTO t VALUES (2, 19.99, 'abc'), (3, 0, 'abd');
-                   CREATE ROLE dba SUPERUSER; CREATE ROLE m LOGIN PASSWORD 'pw'; GRANT dba TO m"""
-            )
-            for n, view in enumerate(VIEWS):
-                db.execute(f"CREATE VIEW v{n} AS {view}; ALTER VIEW v{n} OWNER TO dba".encode())
-            with c.connect(user="m", password="pw") as member:
-                for n in range(len(VIEWS)):
-                    member.execute(f"ALTER VIEW v{n} RENAME TO w{n}".encode())
-            [(last,)] = db.execute("UPDATE t SET n = n WHERE n = 2 RETURNING _position")
-            db.execute(f"CALL daybook.advance_horizon({last})".encode())
-        before = answers(c)
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        before = c.made
         with c.connect() as db:
             db.execute("ALTER TABLE t ADD spare int; ALTER TABLE t DROP spare")
             after = answers(c)

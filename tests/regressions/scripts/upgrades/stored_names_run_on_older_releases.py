@@ -1,10 +1,10 @@
 """During an upgrade, a view is stored that the older release cannot run (P141; W191).
 
-Needs DAYBOOK_FOURTH and DAYBOOK_FIFTH, the binaries of 0.4.0 and 0.5.0.
+Needs DAYBOOK_SIXTH, the binary of 0.6.0.
 Steps: one of two projections is upgraded. There, each system table, column and function that the source
 names is put in a view, as are some spellings that are new.
 Expected: a view is refused for its cluster version if and only if the older release cannot run its query.
-CONTROL=1 tries only the names of 0.4.0's `pg_class`.
+CONTROL=1 tries only the names of `pg_class`.
 """
 
 import os
@@ -62,28 +62,27 @@ def queries(db: psycopg.Connection) -> Iterator[str]:
 
 
 def check() -> list[str]:
-    wrong, known = [], None
-    for release in ["DAYBOOK_FIFTH", "DAYBOOK_FOURTH"]:
-        rig.DAYBOOK = os.environ[release]
-        with Cluster(projections=2) as c:
-            rig.DAYBOOK = NEW
-            c.stop("proj1")
-            c.start("proj1")
-            c.settle()
-            new = c.officer("off")
-            old = c.connect("proj2", user="officer", password="pw")
-            new.execute("CREATE TABLE t (id int PRIMARY KEY)")
-            spellings = SPELLINGS * (os.environ.get("CONTROL") != "1")
-            known = known or [it for it in [*queries(new), *spellings] if is_known(new, it)]
-            for sql in known:
-                if error := refusal(new, f"CREATE VIEW v AS {sql}"):
-                    is_needless = "cluster version" in str(error) and is_known(old, sql)
-                    wrong += [f"{sql} is refused, though {release} runs it"] * is_needless
-                    continue
-                is_unusable = not is_known(old, "SELECT * FROM v LIMIT 1")
-                wrong += [f"{sql} is stored, and {release} cannot run it"] * is_unusable
-                new.execute("DROP VIEW v")
-    print(f"{len(known or [])} queries")
+    wrong = []
+    rig.DAYBOOK = os.environ["DAYBOOK_SIXTH"]
+    with Cluster(projections=2) as c:
+        rig.DAYBOOK = NEW
+        c.stop("proj1")
+        c.start("proj1")
+        c.settle()
+        new = c.officer("off")
+        old = c.connect("proj2", user="officer", password="pw")
+        new.execute("CREATE TABLE t (id int PRIMARY KEY)")
+        spellings = SPELLINGS * (os.environ.get("CONTROL") != "1")
+        known = [it for it in [*queries(new), *spellings] if is_known(new, it)]
+        for sql in known:
+            if error := refusal(new, f"CREATE VIEW v AS {sql}"):
+                is_needless = "cluster version" in str(error) and is_known(old, sql)
+                wrong += [f"{sql} is refused, though 0.6.0 runs it"] * is_needless
+                continue
+            is_unusable = not is_known(old, "SELECT * FROM v LIMIT 1")
+            wrong += [f"{sql} is stored, and 0.6.0 cannot run it"] * is_unusable
+            new.execute("DROP VIEW v")
+    print(f"{len(known)} queries")
     return wrong
 
 

@@ -4,16 +4,15 @@ Steps: under 0.3.0, store a check and three views with NULLIF(date, timestamp). 
 Expected: as before. Got: the table takes no row, views fail or leave their declared types, and CASCADE drops views
 that never used the column.
 
-DAYBOOK_THIRD names the binary of 0.3.0. CONTROL=1 writes the placeholder as a DATE and casts the result.
+CONTROL=1 writes the placeholder as a DATE and casts the result.
 """
 
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
 ENDS = "nullif(ends, TIMESTAMP '9999-12-31')"
 if os.environ.get("CONTROL") == "1":
     ENDS = "nullif(ends, DATE '9999-12-31')::timestamp"
@@ -41,23 +40,23 @@ def answers(c: Cluster) -> list[object]:
     return found
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute(
+            "CREATE TABLE rx (starts date, ends date); INSERT INTO rx VALUES ('2026-03-01', '2026-03-03')"
+        )
+        db.execute(
+            f"CREATE TABLE checked (starts date, ends date, CHECK ({ENDS} - starts < INTERVAL '90 days'))"
+        )
+        for name, value in VIEWS.items():
+            db.execute(f"CREATE VIEW {name} AS SELECT {value} AS x FROM rx")
+    before = answers(c)
+    return before
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute(
-                "CREATE TABLE rx (starts date, ends date); INSERT INTO rx VALUES ('2026-03-01', '2026-03-03')"
-            )
-            db.execute(
-                f"CREATE TABLE checked (starts date, ends date, CHECK ({ENDS} - starts < INTERVAL '90 days'))"
-            )
-            for name, value in VIEWS.items():
-                db.execute(f"CREATE VIEW {name} AS SELECT {value} AS x FROM rx")
-        before = answers(c)
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        before = c.made
         return [f"{sql}: {a} became {b}" for sql, a, b in zip(WORK, before, answers(c)) if a != b]
 
 

@@ -2,16 +2,15 @@
 
 Expected: the answers of 0.3.0, which are PostgreSQL's. Got: 0A000, and rows that cannot be written.
 
-DAYBOOK_THIRD names the binary of 0.3.0. CONTROL=1 has no word boundary.
+CONTROL=1 has no word boundary.
 """
 
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
 Y = "" if os.environ.get("CONTROL") == "1" else r"\y"
 
 
@@ -26,27 +25,27 @@ def answers(c: Cluster, work: list[str]) -> list[object]:
     return found
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        # The Hindi for "alcohol" is no word of a label, and the Thai for "water" is looked for.
+        db.execute(
+            f"CREATE TABLE label (id int PRIMARY KEY, n int, words text CHECK (words !~ '{Y}अल्कोहल{Y}'))"
+        )
+        db.execute(f"CREATE VIEW water AS SELECT id FROM label WHERE words ~ '{Y}น้ำ{Y}'")
+        db.execute("INSERT INTO label VALUES (1, 0, 'ดื่ม น้ำ'), (2, 0, 'बच्चों से दूर रखें')")
+        position = db.info.parameter_status("daybook.position")
+    work = [
+        "SELECT * FROM water",
+        f"SELECT * FROM water AS OF POSITION {position}",
+        "INSERT INTO label SELECT max(id) + 1, 0, 'बच्चों से दूर रखें' FROM label RETURNING n",
+    ]
+    before = answers(c, work)
+    return work, before
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            # The Hindi for "alcohol" is no word of a label, and the Thai for "water" is looked for.
-            db.execute(
-                f"CREATE TABLE label (id int PRIMARY KEY, n int, words text CHECK (words !~ '{Y}अल्कोहल{Y}'))"
-            )
-            db.execute(f"CREATE VIEW water AS SELECT id FROM label WHERE words ~ '{Y}น้ำ{Y}'")
-            db.execute("INSERT INTO label VALUES (1, 0, 'ดื่ม น้ำ'), (2, 0, 'बच्चों से दूर रखें')")
-            position = db.info.parameter_status("daybook.position")
-        work = [
-            "SELECT * FROM water",
-            f"SELECT * FROM water AS OF POSITION {position}",
-            "INSERT INTO label SELECT max(id) + 1, 0, 'बच्चों से दूर रखें' FROM label RETURNING n",
-        ]
-        before = answers(c, work)
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make) as c:
+        work, before = c.made
         return [
             f"{sql}: {a} became {b}" for sql, a, b in zip(work, before, answers(c, work)) if a != b
         ]

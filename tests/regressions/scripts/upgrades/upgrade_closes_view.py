@@ -4,16 +4,15 @@ Steps: under 0.3.0 a superuser makes a view and gives it to admin. That role is 
 horizon passes. Upgrade, and read the view.
 Expected: its row, as just before the upgrade (P78). Got: 42501.
 
-DAYBOOK_THIRD names the binary of 0.3.0. CONTROL=1 does not move the horizon.
+CONTROL=1 does not move the horizon.
 """
 
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
 CONTROL = os.environ.get("CONTROL") == "1"
 FATES = {"gone": "DROP ROLE gone", "demoted": "ALTER ROLE demoted NOSUPERUSER"}
 
@@ -30,28 +29,26 @@ def unreadable(c: Cluster) -> list[str]:
     return wrong
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE t (n INT); CREATE ROLE clerk LOGIN PASSWORD 'pw'")
+        for name, fate in FATES.items():
+            db.execute(f"CREATE ROLE {name} SUPERUSER LOGIN PASSWORD 'pw'")
+            with c.connect(user=name, password="pw") as author:
+                author.execute(f"CREATE VIEW by_{name} AS SELECT * FROM t")
+                author.execute(f"ALTER VIEW by_{name} OWNER TO admin")
+                author.execute(f"GRANT SELECT ON by_{name} TO clerk")
+            db.execute(fate)
+        db.execute("INSERT INTO t VALUES (1)")
+        if not CONTROL:
+            db.execute(
+                f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})"
+            )
+    assert not unreadable(c)
+
+
 def check() -> list[str]:
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE t (n INT); CREATE ROLE clerk LOGIN PASSWORD 'pw'")
-            for name, fate in FATES.items():
-                db.execute(f"CREATE ROLE {name} SUPERUSER LOGIN PASSWORD 'pw'")
-                with c.connect(user=name, password="pw") as author:
-                    author.execute(f"CREATE VIEW by_{name} AS SELECT * FROM t")
-                    author.execute(f"ALTER VIEW by_{name} OWNER TO admin")
-                    author.execute(f"GRANT SELECT ON by_{name} TO clerk")
-                db.execute(fate)
-            db.execute("INSERT INTO t VALUES (1)")
-            if not CONTROL:
-                db.execute(
-                    f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})"
-                )
-        assert not unreadable(c)
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.3.0", make) as c:
         return unreadable(c)
 
 

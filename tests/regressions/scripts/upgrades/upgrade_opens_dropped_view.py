@@ -5,38 +5,35 @@ AS OF its first day.
 Expected: 42501 (P78; changelog 0.2.0: "A grant on a view no longer opens the earlier queries of that view").
 Got: the row that the clerk was never granted.
 
-DAYBOOK_FIRST names the binary of 0.1.0. CONTROL=1 drops the view after the upgrade.
+CONTROL=1 drops the view after the upgrade.
 """
 
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import Stored
 
-NEW, FIRST = rig.DAYBOOK, os.environ.get("DAYBOOK_FIRST", "")
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute("CREATE TABLE rx (id INT PRIMARY KEY, branch TEXT)")
+        db.execute("INSERT INTO rx VALUES (1, 'north'), (2, 'south')")
+        db.execute("CREATE VIEW mine AS SELECT * FROM rx")
+        wide = db.info.parameter_status("daybook.position")
+        db.execute("CREATE OR REPLACE VIEW mine AS SELECT * FROM rx WHERE branch = 'north'")
+        db.execute("CREATE ROLE clerk LOGIN PASSWORD 'pw'")
+        db.execute("GRANT SELECT ON mine TO clerk")
+        if not CONTROL:
+            db.execute("DROP VIEW mine")
+    return wide
+
+
 def check() -> list[str]:
-    if not FIRST:
-        raise RuntimeError("set DAYBOOK_FIRST to the binary of 0.1.0")
-    rig.DAYBOOK = FIRST
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE rx (id INT PRIMARY KEY, branch TEXT)")
-            db.execute("INSERT INTO rx VALUES (1, 'north'), (2, 'south')")
-            db.execute("CREATE VIEW mine AS SELECT * FROM rx")
-            wide = db.info.parameter_status("daybook.position")
-            db.execute("CREATE OR REPLACE VIEW mine AS SELECT * FROM rx WHERE branch = 'north'")
-            db.execute("CREATE ROLE clerk LOGIN PASSWORD 'pw'")
-            db.execute("GRANT SELECT ON mine TO clerk")
-            if not CONTROL:
-                db.execute("DROP VIEW mine")
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.1.0", make) as c:
+        wide = c.made
         with c.connect() as db:
             db.execute("DROP VIEW IF EXISTS mine")
         with c.connect(user="clerk", password="pw") as clerk:

@@ -5,43 +5,37 @@ Steps: under 0.2.0, `rx_line.id` and `rx.line_id` are both serial. Upgrade. Rese
 Expected: rx_line goes on with a new value (P22).
 Got: it gives 2 again. Both sequences are called rx_line_id_seq, and the name finds the older table's.
 
-DAYBOOK_OLD names the binary of 0.2.0. CONTROL=1 makes the tables under the new release.
+CONTROL=1 makes the tables under the new release.
 """
 
 import os
 
 import psycopg
-import rig
 from rig import Cluster, run
+from stored import THIS_BUILD, Stored
 
-NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE rx_line (id SERIAL, drug TEXT)")
+        db.execute("CREATE TABLE rx (line_id SERIAL, patient TEXT)")
+        db.execute("INSERT INTO rx_line (drug) SELECT 'old' FROM generate_series(1, 5)")
+        db.execute("INSERT INTO rx (patient) VALUES ('a')")
+
+
 def check() -> list[str]:
-    if not OLD:
-        raise RuntimeError("set DAYBOOK_OLD to the binary of 0.2.0")
-    rig.DAYBOOK = NEW if CONTROL else OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE rx_line (id SERIAL, drug TEXT)")
-            db.execute("CREATE TABLE rx (line_id SERIAL, patient TEXT)")
-            db.execute("INSERT INTO rx_line (drug) SELECT 'old' FROM generate_series(1, 5)")
-            db.execute("INSERT INTO rx (patient) VALUES ('a')")
-        c.stop(*c.ports)
-        rig.DAYBOOK = NEW
-        c.start(*c.ports)
-        c.settle()
-        with c.connect() as db:
-            try:
-                db.execute(
-                    "SELECT setval(pg_get_serial_sequence('rx', 'line_id'), max(line_id)) FROM rx"
-                )
-            except psycopg.Error:
-                if CONTROL:
-                    raise
-            db.execute("INSERT INTO rx_line (drug) VALUES ('new')")
-            ids = [id for (id,) in db.execute("SELECT id FROM rx_line ORDER BY id")]
+    with Stored(THIS_BUILD if CONTROL else "0.2.0", make) as c, c.connect() as db:
+        try:
+            db.execute(
+                "SELECT setval(pg_get_serial_sequence('rx', 'line_id'), max(line_id)) FROM rx"
+            )
+        except psycopg.Error:
+            if CONTROL:
+                raise
+        db.execute("INSERT INTO rx_line (drug) VALUES ('new')")
+        ids = [id for (id,) in db.execute("SELECT id FROM rx_line ORDER BY id")]
     return [] if len(set(ids)) == len(ids) else [f"rx_line's serial values are {ids}"]
 
 

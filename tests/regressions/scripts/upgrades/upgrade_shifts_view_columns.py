@@ -6,18 +6,13 @@ Expected: the same answers (P24, P42).
 Got: `name` is NULL, so a search for a reader finds nothing. The name stands under `branch`, and there is a second `branch`.
 0.3.0 added `person` to `daybook.reads`, and the view's `*` is expanded anew and then given the old names in order.
 
-DAYBOOK_OLD names the binary of 0.2.0. CONTROL=1 restarts without upgrading.
 """
 
-import os
 import time
 
 import psycopg
-import rig
 from rig import Cluster, run
-
-NEW, OLD = rig.DAYBOOK, os.environ.get("DAYBOOK_OLD", "")
-CONTROL = os.environ.get("CONTROL") == "1"
+from stored import Stored
 
 
 def answer(c: Cluster, query: str) -> object:
@@ -28,32 +23,30 @@ def answer(c: Cluster, query: str) -> object:
             return f"{error.sqlstate}: {error}"
 
 
+def make(c: Cluster) -> object:
+    with c.connect() as db:
+        db.execute("CREATE TABLE staff (login TEXT PRIMARY KEY, name TEXT, branch TEXT)")
+        db.execute("INSERT INTO staff VALUES ('admin', 'Ada Verrow', 'Leeds')")
+        db.execute("SELECT * FROM staff")
+        time.sleep(1)
+        db.execute(
+            "CREATE VIEW who_read AS SELECT r.*, s.name, s.branch FROM daybook.reads r JOIN staff s ON s.login = r.role"
+        )
+        position = db.info.parameter_status("daybook.position")
+    queries = [
+        f"SELECT DISTINCT name FROM who_read AS OF POSITION {position}",
+        f"SELECT count(*) FROM who_read AS OF POSITION {position} WHERE name = 'Ada Verrow'",
+        f"SELECT DISTINCT branch FROM who_read AS OF POSITION {position}",
+    ]
+    before = [answer(c, query) for query in queries]
+    if before[0] != [("Ada Verrow",)]:
+        raise RuntimeError(f"0.2.0 gave {before}")
+    return queries, before
+
+
 def check() -> list[str]:
-    if not OLD:
-        raise RuntimeError("set DAYBOOK_OLD to the binary of 0.2.0")
-    rig.DAYBOOK = OLD
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE staff (login TEXT PRIMARY KEY, name TEXT, branch TEXT)")
-            db.execute("INSERT INTO staff VALUES ('admin', 'Ada Verrow', 'Leeds')")
-            db.execute("SELECT * FROM staff")
-            time.sleep(1)
-            db.execute(
-                "CREATE VIEW who_read AS SELECT r.*, s.name, s.branch FROM daybook.reads r JOIN staff s ON s.login = r.role"
-            )
-            position = db.info.parameter_status("daybook.position")
-        queries = [
-            f"SELECT DISTINCT name FROM who_read AS OF POSITION {position}",
-            f"SELECT count(*) FROM who_read AS OF POSITION {position} WHERE name = 'Ada Verrow'",
-            f"SELECT DISTINCT branch FROM who_read AS OF POSITION {position}",
-        ]
-        before = [answer(c, query) for query in queries]
-        if before[0] != [("Ada Verrow",)]:
-            raise RuntimeError(f"0.2.0 gave {before}")
-        c.stop(*c.ports)
-        rig.DAYBOOK = OLD if CONTROL else NEW
-        c.start(*c.ports)
-        c.settle()
+    with Stored("0.2.0", make) as c:
+        queries, before = c.made
         after = [answer(c, query) for query in queries]
     return [
         f"{query}: was {old}, is {new}"

@@ -3,15 +3,19 @@ Got: the projection asks nothing for some 10 s more, and longer after a longer o
 """
 
 import os
+import random
 import socket
 import threading
 import time
 
 import rig
 from rig import Cluster, run
+from stored import Stored
 
 OUTAGE = 1 if os.environ.get("CONTROL") == "1" else 63
 BYTES_A_SECOND = int(os.environ.get("BYTES_A_SECOND", "3000000"))
+#: Every row has the same one, so that the fixture is small. The log cannot see that far back.
+PAGE = random.Random(0).randbytes(1_000_000)
 carried = [0]
 
 
@@ -44,20 +48,20 @@ def relay(listener: socket.socket, port: int) -> None:
             threading.Thread(target=pump, args=ends, daemon=True).start()
 
 
-def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE scans (id INT PRIMARY KEY, page BYTEA)")
-            db.execute("SET daybook.wait_limit = '60s'")
-            for n in range(24):
-                db.execute("INSERT INTO scans VALUES (%s, %b)", [n, os.urandom(1_000_000)])
-            db.execute("CREATE VIEW pages AS SELECT id FROM scans")
-            position = db.info.parameter_status("daybook.position")
-            db.execute(f"CALL daybook.advance_horizon({position})".encode())
-        c.stop(*c.projections, *c.logs)
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE scans (id INT PRIMARY KEY, page BYTEA)")
+        db.execute("SET daybook.wait_limit = '60s'")
+        for n in range(24):
+            db.execute("INSERT INTO scans VALUES (%s, %b)", [n, PAGE])
+        db.execute("CREATE VIEW pages AS SELECT id FROM scans")
+        position = db.info.parameter_status("daybook.position")
+        db.execute(f"CALL daybook.advance_horizon({position})".encode())
 
-        rig.DAYBOOK, inner = new, c.ports["log1"] + 1
+
+def check() -> list[str]:
+    with Stored("0.3.0", make, starts=False) as c:
+        inner = c.ports["log1"] + 1
         listener = socket.create_server(("127.0.0.1", c.ports["log1"]))
         threading.Thread(target=relay, args=(listener, inner), daemon=True).start()
         c.start("log1", DAYBOOK_LISTEN=f"127.0.0.1:{inner}")

@@ -1,19 +1,22 @@
 """The upgrade's replay of the log never gets past an entry that takes over 5 s to arrive, so no projection ever serves again.
 
-Steps: under 0.3.0 (DAYBOOK_THIRD), load 24 MB in one entry, make a view and move the horizon. Upgrade, with 24 Mbit/s between
+Steps: under 0.3.0, load 24 MB in one entry, make a view and move the horizon. Upgrade, with 24 Mbit/s between
 projection and log. Expected: serving after some 8 s (P64, P70). CONTROL=1 loads the same rows in 24 entries.
 """
 
 import os
+import random
 import socket
 import threading
 import time
 
-import rig
 from rig import Cluster, daybook, run
+from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
 BYTES_A_SECOND = int(os.environ.get("BYTES_A_SECOND", "3000000"))
+#: Every row has the same one, so that the fixture is small. The log cannot see that far back.
+PAGE = random.Random(0).randbytes(1_000_000)
 carried = [0]
 
 
@@ -46,24 +49,24 @@ def relay(listener: socket.socket, port: int) -> None:
             threading.Thread(target=pump, args=ends, daemon=True).start()
 
 
-def check() -> list[str]:
-    new, rig.DAYBOOK = rig.DAYBOOK, os.environ["DAYBOOK_THIRD"]
-    with Cluster() as c:
-        with c.connect() as db:
-            db.execute("CREATE TABLE scans (id INT PRIMARY KEY, page BYTEA)")
-            db.execute("SET daybook.wait_limit = '60s'")
-            if not CONTROL:
-                db.execute("BEGIN")
-            for n in range(24):
-                db.execute("INSERT INTO scans VALUES (%s, %b)", [n, os.urandom(1_000_000)])
-            if not CONTROL:
-                db.execute("COMMIT")
-            db.execute("CREATE VIEW pages AS SELECT id FROM scans")
-            position = db.info.parameter_status("daybook.position")
-            db.execute(f"CALL daybook.advance_horizon({position})".encode())
-        c.stop(*c.projections, *c.logs)
+def make(c: Cluster) -> None:
+    with c.connect() as db:
+        db.execute("CREATE TABLE scans (id INT PRIMARY KEY, page BYTEA)")
+        db.execute("SET daybook.wait_limit = '60s'")
+        if not CONTROL:
+            db.execute("BEGIN")
+        for n in range(24):
+            db.execute("INSERT INTO scans VALUES (%s, %b)", [n, PAGE])
+        if not CONTROL:
+            db.execute("COMMIT")
+        db.execute("CREATE VIEW pages AS SELECT id FROM scans")
+        position = db.info.parameter_status("daybook.position")
+        db.execute(f"CALL daybook.advance_horizon({position})".encode())
 
-        rig.DAYBOOK, inner = new, c.ports["log1"] + 1
+
+def check() -> list[str]:
+    with Stored("0.3.0", make, starts=False) as c:
+        inner = c.ports["log1"] + 1
         listener = socket.create_server(("127.0.0.1", c.ports["log1"]))
         threading.Thread(target=relay, args=(listener, inner), daemon=True).start()
         c.start("log1", DAYBOOK_LISTEN=f"127.0.0.1:{inner}")

@@ -1,7 +1,7 @@
-"""During an upgrade from 0.5.0, the upgraded projection saves a pooled 60 as 0 after an ALTER (P107).
+"""During an upgrade from 0.6.0, the upgraded projection saves a pooled 60 as 0 after an ALTER (P107).
 
-Needs DAYBOOK_FIFTH. Steps: one asyncpg client, one pooled connection. Insert, widen, insert.
-Expected: 60, as 0.5.0 saves. Got: 0. CONTROL=1 upgrades nothing.
+Needs DAYBOOK_SIXTH. Steps: one asyncpg client, one pooled connection. Insert, widen, insert.
+Expected: 60, as 0.6.0 saves. Got: 0. CONTROL=1 upgrades nothing.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ async def work(c: Cluster, port: int) -> list[str]:
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = os.environ["DAYBOOK_FIFTH"]
+    rig.DAYBOOK = os.environ["DAYBOOK_SIXTH"]
     with Cluster() as c, sharing_pgbouncer(c) as port:
         if not CONTROL:
             rig.DAYBOOK = NEW

@@ -1,13 +1,13 @@
-"""Beside replicas of 0.5.0, one of this build never sets aside an open segment that does not open (P70, P74).
+"""Beside replicas of 0.6.0, one of this build never sets aside an open segment that does not open (P70, P74).
 
-Steps: three log replicas, of which only log1 still runs 0.5.0. log3 restarts, and cannot open its open segment. The others commit a write.
+Needs DAYBOOK_SIXTH. Steps: three log replicas, of which only log1 still runs 0.6.0. log3 restarts, and cannot open its open segment. The others commit a write.
 Expected: it is mended, as by the build before. Got: it takes no part, so the upgrade cannot go on without an outage.
-CONTROL=1 has no log replica of 0.5.0.
+CONTROL=1 has no log replica of 0.6.0.
 """
 
 import rig
 from rig import daybook, run, wait_for
-from sick import CONTROL, FIFTH, NEW, Sick
+from sick import CONTROL, NEW, SIXTH, Sick
 
 
 def mix(c: Sick) -> None:
@@ -15,7 +15,7 @@ def mix(c: Sick) -> None:
 
 
 def check() -> list[str]:
-    rig.DAYBOOK = FIFTH
+    rig.DAYBOOK = SIXTH
     with Sick(logs=3, before_start=mix) as c:
         rig.DAYBOOK = NEW
         c.connect().execute("CREATE TABLE t (id int)")

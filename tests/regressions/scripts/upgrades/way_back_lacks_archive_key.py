@@ -1,11 +1,11 @@
-"""If a projection was ever removed, `archive set` saves no `archive.key`. So 0.5.0 cannot restore that archive.
+"""If a projection was ever removed, `archive set` saves no `archive.key`. So 0.6.0 cannot restore that archive.
 
-Needs DAYBOOK_FIFTH.
+Needs DAYBOOK_SIXTH.
 Promises: P147 ("with the operator's keys alone"), and docs/operations.md: the new binary "works with the old nodes", and the
 old binary "can be put back".
-Steps: a cluster of 0.5.0 once removed a projection. The operator installs the new binary, sets an archive, and goes back.
-Expected: 0.5.0 restores the archive that its own projections write.
-Got: no file has the key, so `restore` and `archive set` of 0.5.0 fail. The new binary still restores it.
+Steps: a cluster of 0.6.0 once removed a projection. The operator installs the new binary, sets an archive, and goes back.
+Expected: 0.6.0 restores the archive that its own projections write.
+Got: no file has the key, so `restore` and `archive set` of 0.6.0 fail. The new binary still restores it.
 CONTROL=1 removes no projection.
 """
 
@@ -14,7 +14,7 @@ import os
 import rig
 from rig import Cluster, daybook, run
 
-NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_FIFTH"]
+NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_SIXTH"]
 
 
 def check() -> list[str]:
