@@ -6,9 +6,10 @@
     with Stored("0.3.0", make) as c:
         ...  # This build runs on what that left, and `c.made` is what `make` returned.
 
-A fixture is the cluster's whole scratch folder, in `fixtures/`. To record the missing ones, run the
-script with DAYBOOK_RELEASES set to a folder of binaries named as `daybook-0.3.0`. The changelog's
-commit of each release builds its binary. Never record one again to make a test pass.
+A fixture is the cluster's whole scratch folder, in `fixtures/`. Its keys and passwords guard nothing.
+To record the missing ones, run the script with DAYBOOK_RELEASES set to a folder of binaries named as
+`daybook-0.3.0`, and again as a control if that stores something else. Never record one again to make a test pass. The releases'
+commits are d5f1f83 (0.1.0), ce69305, 28f26ee, 4021efe, 7dd75af and 2a949e50 (0.6.0).
 """
 
 import os
@@ -40,6 +41,7 @@ THIS_BUILD = "this build"
 SLOTS = range(32_000, 32_768, 8)
 #: Each row that fills a segment has the same bytes, so that a fixture stays small.
 SCAN = random.Random(0).randbytes(200_000)
+IS_RECORDING = "DAYBOOK_RELEASES" in os.environ
 _BINARY = rig.DAYBOOK
 
 
@@ -95,9 +97,11 @@ class Stored(Cluster):
         self.release, self.make, self.starts, self.stack = release, make, starts, ExitStack()
         #: How many seconds the clocks are ahead, for every program that the script starts.
         self.shift = 0
-        is_control = os.environ.get("CONTROL") == "1"
-        words = [Path(sys.argv[0]).stem, case, release, "control" * is_control]
-        self.fixture = FIXTURES / ("-".join(filter(None, words)) + ".tar.xz")
+        name = "-".join(filter(None, [Path(sys.argv[0]).stem, case, release]))
+        self.fixture, control = FIXTURES / f"{name}.tar.xz", FIXTURES / f"{name}-control.tar.xz"
+        # A control has a fixture of its own only if it stores something else.
+        if os.environ.get("CONTROL") == "1" and (control.exists() or IS_RECORDING):
+            self.fixture = control
         slot = SLOTS[zlib.crc32(self.fixture.name.encode()) % len(SLOTS)]
         self.ports = {name: slot + 2 * n for n, name in enumerate(self.logs)}
         self.ports |= {name: slot + 7 - n for n, name in enumerate(self.projections)}
@@ -116,7 +120,7 @@ class Stored(Cluster):
             if self.release == THIS_BUILD:
                 self.run_release()
             else:
-                if "DAYBOOK_RELEASES" in os.environ and not self.fixture.exists():
+                if IS_RECORDING and not self.fixture.exists():
                     self.run_release()
                     self.pack()
                 with tarfile.open(self.fixture) as archive:
@@ -153,8 +157,11 @@ class Stored(Cluster):
 
     def pack(self) -> None:
         FIXTURES.mkdir(exist_ok=True)
-        with tarfile.open(self.fixture, "w:xz", preset=8) as archive:
-            archive.add(self.scratch, ".")
+        # An open segment is mostly zeros, which would keep like bytes too far apart to compress.
+        for segment in self.scratch.rglob("*.open"):
+            subprocess.run(["fallocate", "--dig-holes", segment], check=True)
+        packing = ["tar", "--sparse", "-I", "xz -9", "-cf", self.fixture, "-C", self.scratch, "."]
+        subprocess.run(packing, check=True)
         shutil.rmtree(self.scratch)
 
     def settle_upgraded(self) -> None:

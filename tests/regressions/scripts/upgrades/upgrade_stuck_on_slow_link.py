@@ -1,7 +1,7 @@
 """The upgrade's replay of the log never gets past an entry that takes over 5 s to arrive, so no projection ever serves again.
 
 Steps: under 0.3.0, load 24 MB in one entry, make a view and move the horizon. Upgrade, with 24 Mbit/s between
-projection and log. Expected: serving after some 8 s (P64, P70). CONTROL=1 loads the same rows in 24 entries.
+projection and log. Expected: serving after some 8 s (P64, P70). CONTROL=1 has a link ten times as fast.
 """
 
 import os
@@ -14,7 +14,7 @@ from rig import Cluster, daybook, run
 from stored import Stored
 
 CONTROL = os.environ.get("CONTROL") == "1"
-BYTES_A_SECOND = int(os.environ.get("BYTES_A_SECOND", "3000000"))
+BYTES_A_SECOND = int(os.environ.get("BYTES_A_SECOND", "30000000" if CONTROL else "3000000"))
 #: Every row has the same one, so that the fixture is small. The log cannot see that far back.
 PAGE = random.Random(0).randbytes(1_000_000)
 carried = [0]
@@ -53,12 +53,10 @@ def make(c: Cluster) -> None:
     with c.connect() as db:
         db.execute("CREATE TABLE scans (id INT PRIMARY KEY, page BYTEA)")
         db.execute("SET daybook.wait_limit = '60s'")
-        if not CONTROL:
-            db.execute("BEGIN")
+        db.execute("BEGIN")
         for n in range(24):
             db.execute("INSERT INTO scans VALUES (%s, %b)", [n, PAGE])
-        if not CONTROL:
-            db.execute("COMMIT")
+        db.execute("COMMIT")
         db.execute("CREATE VIEW pages AS SELECT id FROM scans")
         position = db.info.parameter_status("daybook.position")
         db.execute(f"CALL daybook.advance_horizon({position})".encode())
