@@ -160,8 +160,8 @@ class Stored(Cluster):
         # An open segment is mostly zeros, which would keep like bytes too far apart to compress.
         for segment in self.scratch.rglob("*.open"):
             subprocess.run(["fallocate", "--dig-holes", segment], check=True)
-        packing = ["tar", "--sparse", "-I", "xz -9", "-cf", self.fixture, "-C", self.scratch, "."]
-        subprocess.run(packing, check=True)
+        packing = ["tar", "--sparse", "-I", "xz -9", "-cf", str(self.fixture.absolute()), "."]
+        subprocess.run(packing, cwd=self.scratch, check=True)
         shutil.rmtree(self.scratch)
 
     def settle_upgraded(self) -> None:
