@@ -34,3 +34,21 @@ A key that was given up before the work reached it is still taken. A key that re
 
 The `queryfix4` tester, a model, found two more that are left: an older row that is updated to a covered key, and a key that is dropped and added again. See `transactions/parts_take_moved_key_twice`.
 Leaving the first out would make a swap of two keys skip a row, so it was not tried.
+
+## One rule in place of the patches
+
+Each patch of the hidden order left cases, since it had to infer from history what going by the key knows. So work on a table with a primary key now always goes by that key, and the code that read that history is deleted.
+
+| What went by hidden keys | Now |
+|---|---|
+| An update of an added key | `0A000`, as for a declared one. A generated key counts only if the update reaches it |
+| `ON CONFLICT DO NOTHING` | By the key, and within a part too. Its rows were otherwise read in stored order, so that the winner depended on the parts' sizes |
+| An insert from the past | By the key from cluster version 8. Before that, 0.6.0 could take over a part and would read today's index. Either order is safe, since the past does not change |
+| Work that has begun by hidden keys | `22023` with its parts' positions. Starting again would repeat every part |
+
+**Cost.** Those inserts look each row up. Under an added key they may keep another duplicate than the whole statement, which SQL allows.
+
+`status` names unfinished work by hidden keys. Its progress holds neither the statement nor the table that it goes through, so any added key among its tables counts.
+That is a note and not advice, since nothing can ever clear it but dropping the table.
+
+**Tests.** `transactions/parts_take_moved_key_twice`, `parts_take_reloaded_key_twice`, `parts_take_expired_key_twice`, `upgrades/old_work_by_hidden_keys`, and the last three of `in_parts.rs`.

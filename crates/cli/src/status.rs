@@ -1,5 +1,6 @@
 //! `daybook status`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -28,6 +29,20 @@ pub struct Args {
     wait: Option<u32>,
 }
 
+/// Work in parts that this build refuses to go on with. It is no fault of any node, and stays for good.
+fn stranded_work(survey: &Survey) -> Option<String> {
+    let projections = survey.nodes.iter().filter_map(Report::projection);
+    let names: BTreeSet<_> = projections.flat_map(|it| &it.stranded_work).collect();
+    let names: Vec<_> = names.iter().map(|name| format!("{name:?}")).collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "Unfinished work in parts goes by hidden keys: {}. If its table has a primary key, only \
+             a projection of 0.6.0 can finish it. Others refuse its call, and list the parts that are done.",
+            names.join(", ")
+        )
+    })
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.home()?.config()?;
     let patience = Duration::from_secs(args.wait.unwrap_or(0).into());
@@ -42,6 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         survey.archives().iter().for_each(|archive| say!("{}", crate::archive::summary(archive)));
         if let Some(caution) = caution {
             say!("{caution}");
+        }
+        if let Some(work) = stranded_work(&survey) {
+            say!("{work}");
         }
         if advice.is_empty() {
             say!("{}", all_clear(&survey));

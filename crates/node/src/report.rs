@@ -157,6 +157,9 @@ pub struct ProjectionReport {
     /// Whether its folder keeps the files of an earlier store, which it could not compare with the log.
     #[serde(default)]
     pub has_store_aside: bool,
+    /// The names of unfinished work in parts that goes by hidden keys, beside a primary key.
+    #[serde(default)]
+    pub stranded_work: Vec<String>,
     /// Of its rows with its peers'.
     pub comparison: Option<Finding>,
     #[serde(default)]

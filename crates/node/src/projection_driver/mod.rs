@@ -40,6 +40,7 @@ use crate::{NodeError, clock};
 mod applier;
 mod comparison;
 mod shedding;
+mod stranded;
 mod timekeeper;
 mod witnesses;
 mod workers;
@@ -69,6 +70,7 @@ pub(crate) struct ProjectionHandle {
     pub archiver: Archiver,
     pub cache: Option<Cache>,
     threads: Arc<ClientThreads>,
+    stranded: stranded::StrandedWork,
 }
 
 struct Waker(Notify, Arc<Membership>);
@@ -167,6 +169,10 @@ impl ProjectionHandle {
             }
             None => Archiver::start(Surroundings::new(&projection, membership, network))?,
         };
+        let stranded = stranded::StrandedWork::default();
+        if cache.is_none() {
+            tokio::spawn(stranded.clone().follow(engine.clone()));
+        }
         let threads = ClientThreads::start(most_threads)?;
         Ok((
             Self {
@@ -179,6 +185,7 @@ impl ProjectionHandle {
                 archiver,
                 cache,
                 threads,
+                stranded,
             },
             tokio::spawn(driver.run(events, waker)),
         ))
@@ -216,6 +223,7 @@ impl ProjectionHandle {
             archives_unread: !self.archiver.has_read_settings(),
             archives: self.archiver.reports(),
             sheds_clients: self.shedding.strain().is_shedding,
+            stranded_work: self.stranded.names(),
             has_store_aside: self.projection.store().has_files_aside(),
             rebuild: status.rebuild.map(|copy| Rebuild {
                 donor: Peer::Projection(copy.donor),

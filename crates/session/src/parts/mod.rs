@@ -4,7 +4,7 @@
 //! rows. So of two parts that start from one key, only one can commit.
 
 mod progress;
-mod returned;
+mod stranded;
 
 use daybook_format::{KeyRange, Space};
 use daybook_lock::Mutex;

@@ -1,7 +1,9 @@
 //! What is stored under the name of work in parts. A name stands for one statement for ever.
 
+use std::collections::BTreeSet;
+
 use daybook_catalog::{Catalog, Relation, Table, View, spaces};
-use daybook_format::{KeyRange, Position, Space};
+use daybook_format::{KeyRange, Space};
 use daybook_projection::Transaction;
 use daybook_store::Reader;
 use daybook_value::{Precision, Result, SqlError, Timestamp, Type};
@@ -77,13 +79,15 @@ impl Progress {
         Ok(stored)
     }
 
-    /// Where the first part committed, or the horizon if that is later.
-    pub fn first_retained(name: &str, reader: &dyn Reader) -> Result<Option<Position>> {
-        let mut versions = reader.history(&KeyRange::single(&key(name)))?;
-        Ok(versions.next()?.map(|first| first.position.max(reader.horizon())))
+    /// If it is unfinished and goes by stored keys: the next of those, and the tables that it uses.
+    pub(super) fn stored_place(&self) -> Option<(&[u8], BTreeSet<Space>)> {
+        let meaning = self.meaning.as_ref().filter(|_| self.added_key.is_empty())?;
+        let ids =
+            meaning.records.iter().map(|it| it.0).chain(meaning.columns.iter().map(|it| it.0));
+        Some((self.next.as_ref()?, ids.map(Space).collect()))
     }
 
-    fn decode(value: &[u8]) -> Option<Self> {
+    pub(super) fn decode(value: &[u8]) -> Option<Self> {
         match value.split_first()? {
             (&VERSION, rest) => postcard::from_bytes(rest).ok(),
             (&BY_ADDED_KEY, rest) => {
@@ -223,6 +227,6 @@ fn kind(ty: Type) -> Type {
     }
 }
 
-fn key(name: &str) -> Vec<u8> {
+pub(super) fn key(name: &str) -> Vec<u8> {
     [&spaces::PARTS.prefix(), name.as_bytes()].concat()
 }

@@ -196,7 +196,7 @@ fn sweep_only(
         let arguments = job.arguments(&sweep.planned, &job.context(), Pace::Patient).ok()??;
         run.begin_sweep(order, (&sweep.planned, plan), None);
         let (range, keys) = (sweep.range.clone(), Some(Arc::clone(rows)));
-        run.txn.pick_among(Portion { rows: sweep.driver.space(), range, keys });
+        run.txn.pick_among(Portion { rows: sweep.driver.space(), range, keys, order: None });
         let done = job.write(run.target(order), &arguments, |it| plan.execute(it)).ok()?;
         // A change of key counts as a read, which only a whole run records.
         counts.push(done.count.filter(|_| done.moved == Moved::Nothing)?);

@@ -1,6 +1,5 @@
 //! Executing a write's plan: on all of its rows, or as one part of work in parts.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_format::{ClusterVersion, KeyRange, Space};
@@ -46,8 +45,17 @@ impl Attempt {
     ) -> Result<Executed> {
         let job = &order.job;
         plan.check(job.role())?;
-        let driver = plan.driver_for_parts()?;
         let mut progress = parts.start.or_stored(&parts.name, &self.txn)?;
+        let driver = plan.driver_for_parts();
+        // An update of the key is refused too, but its caller must learn which parts are done.
+        let updated = plan.target().filter(|it| !it.assigned.is_empty()).map(|it| it.table);
+        if let Some(table) = driver.as_ref().map_or(updated, |it| Some(&***it))
+            // No row of the past can be saved again.
+            && order.past().is_none()
+        {
+            progress.check_key(&parts.name, table, self.txn.snapshot())?;
+        }
+        let driver = driver?;
         if progress.now() != job.now {
             // Another caller has begun the work meanwhile.
             return Err(commit_error(CommitError::Changed));
@@ -55,25 +63,17 @@ impl Attempt {
         let catalog = Arc::clone(order.past().map_or(&self.catalog, |past| &past.catalog));
         progress.check_meaning(job, plan, &catalog)?;
         let read = order.past().map_or(self.txn.snapshot(), |past| &past.snapshot);
-        // Nobody can insert into the past.
-        let may_use_key = order.past().is_none()
-            && suits_added_key(plan)
-            && job.shared().has_version(ClusterVersion::SEVENTH);
+        // 0.6.0 would look for the keys of the past in today's index.
+        let may_use_key =
+            order.past().is_none() || job.shared().has_version(ClusterVersion::EIGHTH);
         let (rows, keys) = (driver.space(), progress.settle_order(driver, may_use_key)?);
         let range = parts.cut(&progress, keys, read)?;
         let (sweep, portion) = if keys == rows {
-            let portion = match driver.added_key().filter(|_| order.past().is_none()) {
-                Some(index) => parts.unless_covered((driver, index), &range, &self.txn)?,
-                None => Portion { rows, range: range.clone(), keys: None },
-            };
-            // Mending knows only the range.
-            let is_whole = portion.keys.is_none();
-            (
-                is_whole.then(|| self.begin_sweep(order, (planned, plan), Some(&range))).flatten(),
-                portion,
-            )
+            let sweep = self.begin_sweep(order, (planned, plan), Some(&range));
+            (sweep, Portion { rows, range: range.clone(), keys: None, order: None })
         } else {
-            (None, holders(&self.txn, &range, rows)?)
+            let reader: &dyn Reader = if order.past().is_some() { read } else { &self.txn };
+            (None, holders(reader, &range, rows, plan)?)
         };
         let done =
             job.write(self.target(order), &[], |run| execute_on(portion, order, plan, run))?;
@@ -84,24 +84,20 @@ impl Attempt {
     }
 }
 
-/// Not if a row could move ahead in that key, or if the order of rows decides what is kept.
-fn suits_added_key(plan: &Plan) -> bool {
-    let target = plan.target().expect("a part writes one table");
-    let may_change = |place: &usize| {
-        let is_generated = target.table.columns[*place].generated.is_some();
-        target.assigned.contains(place) || (is_generated && !target.assigned.is_empty())
-    };
-    let mut key = target.table.added_key().into_iter().flat_map(|it| &it.columns);
-    !target.passes_conflicts && !key.any(may_change)
-}
-
 /// The rows that a range of a unique index names.
-fn holders(txn: &Transaction, entries: &KeyRange, rows: Space) -> Result<Portion> {
-    let (mut cursor, mut keys) = (txn.scan(entries)?, BTreeSet::new());
+fn holders(reader: &dyn Reader, entries: &KeyRange, rows: Space, plan: &Plan) -> Result<Portion> {
+    let (mut cursor, mut keys) = (reader.scan(entries)?, Vec::new());
     while let Some(entry) = cursor.next()? {
-        keys.insert([&rows.prefix(), entry.value].concat());
+        keys.push([&rows.prefix(), entry.value].concat());
     }
-    Ok(Portion { rows, range: rows.range(), keys: Some(Arc::new(keys)) })
+    // Of rows that conflict, the first is kept.
+    let order = plan.target().filter(|it| it.passes_conflicts).map(|_| keys[..].into());
+    Ok(Portion {
+        rows,
+        range: rows.range(),
+        keys: Some(Arc::new(keys.into_iter().collect())),
+        order,
+    })
 }
 
 /// Executes `plan` as if its driver had only this portion.

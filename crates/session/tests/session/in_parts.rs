@@ -244,10 +244,10 @@ async fn what_one_entry_cannot_hold_goes_in_small_parts_as_its_refusal_says() {
 }
 
 #[tokio::test]
-async fn work_by_hidden_keys_takes_no_added_key_twice() {
+async fn work_takes_no_added_key_twice() {
     for (sql, done) in [
-        ("UPDATE dose SET id = id, n = n + 1 / days", "SELECT id, n FROM dose"),
-        ("UPDATE dose SET id = id + 0 * n, n = n + 1 / days WHERE n < 9", "SELECT id, n FROM dose"),
+        ("UPDATE dose SET n = n + 1 / days", "SELECT id, n FROM dose"),
+        ("UPDATE dose SET n = n + 1 / days WHERE n < 9", "SELECT id, n FROM dose"),
         (
             "INSERT INTO billed SELECT id, 1 / days FROM dose ON CONFLICT DO NOTHING",
             "SELECT id, sum(n) FROM billed GROUP BY id",
@@ -274,4 +274,56 @@ async fn work_by_hidden_keys_takes_no_added_key_twice() {
         let once = format!("SELECT count(*) FROM ({done}) done (id, n) WHERE n = 1");
         assert_eq!(say(admin, &once).await[0], "| 3000", "{sql}");
     }
+}
+
+/// 3,000 rows that are stored against the order of their ids. Dividing by `days` stops at id 2,000.
+async fn doses(cluster: &Cluster) -> Session {
+    let mut admin = cluster.session(0, "admin").await;
+    let tables = "CREATE TABLE dose (id INT, n INT, days INT); CREATE TABLE billed (id INT, n INT);
+        INSERT INTO dose SELECT g, 0, (g <> 2000)::int FROM generate_series(3000, 1, -1) g";
+    admin.query(tables).await.unwrap();
+    admin
+}
+
+const ADD_KEY: &str = "ALTER TABLE dose ADD PRIMARY KEY (id)";
+const BILL: &str = "INSERT INTO billed SELECT id, 1 / days FROM dose ON CONFLICT DO NOTHING";
+
+#[tokio::test]
+async fn of_rows_that_conflict_the_lowest_added_key_is_kept_in_the_past_too() {
+    let cluster = Cluster::start();
+    let admin = &mut doses(&cluster).await;
+    admin.query(ADD_KEY).await.unwrap();
+    let position = say(admin, "SELECT max(position) FROM daybook.log").await[0][2..].to_owned();
+    for (name, past) in [("now", String::new()), ("then", format!("AS OF POSITION {position}"))] {
+        admin
+            .query(&format!("CREATE TABLE t_{name} (kind INT PRIMARY KEY, id INT)"))
+            .await
+            .unwrap();
+        let sql = format!(
+            "INSERT INTO t_{name} SELECT id % 10, id FROM dose {past} ON CONFLICT DO NOTHING"
+        );
+        assert_eq!(say(admin, &call(name, &sql)).await, ["| 10"]);
+        let kept = format!("SELECT min(id), max(id) FROM t_{name}");
+        assert_eq!(say(admin, &kept).await[0], "| 1 | 10", "{name}");
+        admin.query("DELETE FROM dose WHERE id < 500").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn work_that_began_before_its_key_is_refused_with_its_positions() {
+    let cluster = Cluster::start();
+    let admin = &mut doses(&cluster).await;
+    assert_eq!(say(admin, &call("work", BILL)).await, ["error 40003"]);
+    admin.query("UPDATE dose SET days = 1").await.unwrap();
+    admin.query(ADD_KEY).await.unwrap();
+    let done = "SELECT 'It has done ' || sum(n) || ' rows. Its parts are at positions '
+        || string_agg(at::text, ', ' ORDER BY at) || '.'
+        FROM (SELECT _position AS at, count(*) AS n FROM billed GROUP BY 1) parts";
+    let before = say(admin, done).await;
+    for _ in 0..2 {
+        let error = admin.query(&call("work", BILL)).await.err().unwrap();
+        assert_eq!(error.code.as_str(), "22023");
+        assert_eq!(format!("| {}", error.detail.as_ref().unwrap()), before[0]);
+    }
+    assert_eq!(say(admin, done).await, before);
 }

@@ -57,8 +57,9 @@ impl Dml {
             Err(SqlError::unsupported(format_args!("{what}, in parts,")).with_hint(hint))
         };
         let target = &self.rules.table;
+        let key = target.primary_key().map_or(&[][..], |(_, _, places)| places);
         let may_cascade = match &self.verb {
-            Verb::Update(it) if it.assignments.places.iter().any(|it| target.key.contains(it)) => {
+            Verb::Update(it) if it.assignments.places.iter().any(|it| key.contains(it)) => {
                 let hint = "A row could move ahead and be changed again. Copy the rows to a new \
                             table in parts, with INSERT ... SELECT.";
                 return refuse("an UPDATE of the primary key", hint);

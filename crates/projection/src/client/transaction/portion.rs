@@ -17,6 +17,9 @@ pub struct Portion {
     pub range: KeyRange,
     /// If given, only these of that range.
     pub keys: Option<Arc<BTreeSet<Vec<u8>>>>,
+    /// If given, those same keys in the order in which a scan is to give them. They must be hidden
+    /// keys, since no plan relies on the order of those.
+    pub order: Option<Arc<[Vec<u8>]>>,
 }
 
 impl Portion {
@@ -62,9 +65,13 @@ impl Transaction {
         match self.portion_of(range) {
             None => self.scan_with(range, watch),
             Some((Portion { keys: None, .. }, range)) => self.scan_with(&range, watch),
-            Some((Portion { keys: Some(keys), .. }, KeyRange { start, end })) => {
+            Some((Portion { keys: Some(keys), order, .. }, range)) => {
+                let wanted: Vec<_> = match order {
+                    Some(order) => order.iter().filter(|key| range.contains(key)).collect(),
+                    None => keys.range(range.start..range.end).collect(),
+                };
                 let mut rows = Vec::new();
-                for key in keys.range(start..end) {
+                for key in wanted {
                     rows.extend(self.get(key)?.map(|row| (key.clone(), row)));
                 }
                 Ok(Box::new(Listed { rows, given: 0 }))
@@ -75,7 +82,9 @@ impl Transaction {
     pub(super) fn split_portion(&self, range: &KeyRange, parts: usize) -> Result<Vec<KeyRange>> {
         match self.portion_of(range) {
             None => self.snapshot.split(range, parts),
-            Some((_, narrow)) if narrow.is_empty() => Ok(vec![range.clone()]),
+            Some((portion, narrow)) if narrow.is_empty() || portion.order.is_some() => {
+                Ok(vec![range.clone()])
+            }
             Some((_, narrow)) => self.snapshot.split(&narrow, parts),
         }
     }
