@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 
 use daybook_format::Position;
-use daybook_value::{Result, SqlError, Text};
+use daybook_value::{Result, SqlError, SqlState, Text};
 
 use super::circumstances::PoliciesUsed;
 use super::{Fingerprint, Part, Record, Recorded, Relied};
 use crate::TrueAt;
 use crate::errors::is_transient;
+use crate::fate::Fate;
 use crate::job::Job;
 use crate::permit::Grounds;
 use crate::position::Basis;
@@ -25,6 +26,8 @@ pub struct Repeat {
     person: Text,
     /// The step that gave its last answer, if one did.
     given: Option<usize>,
+    /// The code of its last answer, if that was a stored error which has not been rolled back.
+    given_error: Option<SqlState>,
     /// The first step that it has not passed.
     next: usize,
     /// The steps that it has been given and has not undone. Invariant: in rising order.
@@ -44,6 +47,7 @@ impl Repeat {
             position,
             person,
             given: None,
+            given_error: None,
             next: 0,
             kept,
             given_asides,
@@ -61,7 +65,7 @@ impl Repeat {
         as_given: Fingerprint,
         (is_again, may_undo): (bool, bool),
     ) -> Option<Result<Effect>> {
-        self.given = None;
+        (self.given, self.given_error) = (None, None);
         let is_passed = |step: &Recorded| match &step.result {
             Ok(_) => !may_undo && step.part == Part::Undone,
             Err(error) => is_again && is_transient(error),
@@ -85,6 +89,7 @@ impl Repeat {
         let stored = step.result.as_ref().map_err(Clone::clone);
         let mut answer = stored.and_then(|stored| stored.restore(&step.wording, job.context()));
         let part = step.part;
+        self.given_error = answer.as_ref().err().map(|error| error.code);
         self.given = Some(place);
         match (part, &mut answer) {
             (Part::Past(position), Ok(effect)) => {
@@ -103,6 +108,20 @@ impl Repeat {
         }
         self.has_answered = true;
         Some(answer)
+    }
+
+    /// Whether the statement under way got an error of this kind in the first try.
+    pub fn has_just_given(&self, error: &SqlError) -> bool {
+        self.given_error == Some(error.code)
+    }
+
+    /// What an error would hide, if it took the place of the answers that this has given.
+    pub fn fate(&self) -> Fate {
+        match (self.has_answered, self.record.has_succeeded()) {
+            (false, _) => Fate::Unwritten,
+            (true, false) => Fate::Ended,
+            (true, true) => Fate::Committed(self.position),
+        }
     }
 
     fn has_same_circumstances(&self, step: &Recorded, job: &Job) -> bool {
@@ -156,7 +175,9 @@ impl Repeat {
         let place = left.find(|(_, step)| step.is_unprepared(text)).map(|(place, _)| place);
         drop(left);
         self.given_asides.extend(place);
-        self.record.steps[place?].result.as_ref().err()
+        let error = place.and_then(|place| self.record.steps[place].result.as_ref().err());
+        self.given_error = error.map(|error| error.code);
+        error
     }
 
     /// Passes a command about a savepoint. Returns false if the record needs another here.
@@ -193,6 +214,7 @@ impl Repeat {
     }
 
     pub fn roll_back_to(&mut self, savepoint: usize) {
+        self.given_error = None;
         let undone = self.kept.drain(savepoint.min(self.kept.len())..);
         // What the first try kept may yet be sent again.
         let steps = &self.record.steps;

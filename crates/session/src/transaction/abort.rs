@@ -1,7 +1,8 @@
 //! Bringing a transaction in line with an error.
 //!
 //! The results before the error are confirmed and given first. If that cannot be done, the error
-//! takes the place of the first of them, and all the rest are forgotten.
+//! takes the place of the first of them, and all the rest are forgotten. An error that takes
+//! another statement's place always passes through the fate of the request.
 
 use daybook_projection::Script;
 use daybook_value::{Result, SqlError, SqlState};
@@ -36,6 +37,8 @@ pub struct Replaced {
 
 impl Work {
     pub async fn abort(&mut self, mut error: SqlError, released: &mut Vec<Outcome>) -> Aborted {
+        let is_stored = |repeat: &Repeat| is_transient(&error) && repeat.has_just_given(&error);
+        let stored = self.repeat().is_some_and(is_stored).then(|| error.clone());
         let mut are_true = self.steps.has_failed() && !is_transient(&error);
         if !self.steps.has_failed() && self.may_confirm_before(&error) {
             match self.confirm_before(&error).await {
@@ -45,14 +48,8 @@ impl Work {
                 Err(_) => {}
             }
         }
-        // A repeat is given its first try's transient errors as they were.
-        let is_stored = |repeat: &Repeat| {
-            is_transient(&error) && repeat.record.errors().any(|it| it.code == error.code)
-        };
-        let fate = match self.repeat().is_some_and(is_stored) {
-            true => self.fate,
-            false => self.fate_of_request(),
-        };
+        let (fate_of_request, first_try) =
+            (self.fate_of_request(), self.repeat().map(Repeat::fate));
         let must_replace = self.stage == Stage::OutputFailed && !self.steps.has_failed();
         if are_true && self.attempts.is_fresh() {
             let recorded = self.record_results(false).await;
@@ -87,6 +84,10 @@ impl Work {
             loses_savepoint: loses_savepoint && !keeps_run,
             outlasts_end: keeps_run && !self.has_locks(),
         });
+        let displaces_answer = replaced.is_some() && !is_at_fault;
+        // A repeat is given its first try's transient errors as they were, each in its own place.
+        let is_as_stored = !displaces_answer && stored.as_ref() == Some(&error);
+        let fate = if is_as_stored { self.fate } else { fate_of_request };
         // A repeat is given the same error, so that it goes on in the same way.
         let held = self.steps.held().first().map(|step| step.order.clone());
         let taken_back = self.request.taken_back.take().map(|order| *order);
@@ -118,6 +119,9 @@ impl Work {
             self.free_id().await;
         }
         self.request.logged = None;
+        if let Some(first_try) = first_try.filter(|_| displaces_answer) {
+            error = first_try.qualify(error);
+        }
         Aborted { error, replaced, fate }
     }
 

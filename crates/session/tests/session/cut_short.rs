@@ -305,3 +305,29 @@ fn shedding_ends_no_wait_of_a_request_that_has_an_outcome() {
         });
     }
 }
+
+#[test]
+fn a_stored_error_never_stands_in_for_a_committed_answer() {
+    Simulated::run(0, async {
+        let options = Options { disk: Some(Arc::new(SimDisk::new(0))), ..Options::default() };
+        let cluster = Cluster::with_each([options, Options::default()], Duration::ZERO);
+        let mut admin = cluster.session(1, "admin").await;
+        say(&mut admin, SCHEMA).await;
+        let expired = admin.position().unwrap();
+        say(&mut admin, "INSERT INTO t VALUES (2)").await;
+        let advance = format!("CALL daybook.advance_horizon({})", admin.position().unwrap());
+        assert_eq!(say(&mut admin, &advance).await, ["CALL"]);
+        let request = format!(
+            "{BEGIN}; DELETE FROM t RETURNING id; SAVEPOINT s; SELECT * FROM t AS OF POSITION {expired}"
+        );
+        for _first_try_then_repeat in 0..2 {
+            assert_eq!(say(&mut admin, &request).await, ["error YD002"]);
+            assert_eq!(say(&mut admin, "ROLLBACK TO s; COMMIT").await, ["ROLLBACK", "COMMIT"]);
+        }
+
+        // Nothing commits this projection's records, so the deleted rows cannot be shown.
+        let mut late = cluster.session(0, "admin").await;
+        say(&mut late, "SET daybook.wait_limit = '1s'").await;
+        assert_eq!(say(&mut late, &request).await, ["error 40003"]);
+    });
+}
