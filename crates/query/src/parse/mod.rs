@@ -92,6 +92,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::role_statement(&mut tokens);
     respell::role_path(&mut tokens);
     respell::all_on_columns(&mut tokens);
+    respell::maintain(&mut tokens);
     respell::qualified_equals(&mut tokens);
     respell::is_null(&mut tokens);
     respell::not_exists(&mut tokens);

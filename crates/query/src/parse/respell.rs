@@ -356,6 +356,26 @@ pub(super) fn all_on_columns(tokens: &mut Vec<TokenWithSpan>) {
     tokens.splice(1..=end, each.join(&TokenWithSpan::wrap(Token::Comma)));
 }
 
+/// The parser lacks the privilege `MAINTAIN`, which dumps name from PostgreSQL 17 on. It becomes
+/// `TRIGGER`: each is taken on a table alone, and allows nothing here.
+pub(super) fn maintain(tokens: &mut [TokenWithSpan]) {
+    if !["grant", "revoke", "alter default privileges"].iter().any(|it| starts_with(tokens, it)) {
+        return;
+    }
+    let verb = tokens.iter().position(|it| is_word(it, "grant") || is_word(it, "revoke"));
+    // Without `ON`, the list is of roles.
+    let on = tokens.iter().position(|it| is_word(it, "on"));
+    let Some(list) = verb.zip(on).and_then(|(verb, on)| tokens.get_mut(verb..on)) else { return };
+    // In brackets, it is a column.
+    let mut depth = 0;
+    for token in list {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        if depth == 0 && is_word(token, "maintain") {
+            token.token = Token::make_keyword("TRIGGER");
+        }
+    }
+}
+
 /// The parser lacks the bare names in `CREATE TABLE t (a, b) AS`, so each gets the type `unknown`. It
 /// also takes the `WITH` in `SELECT 1 WITH NO DATA` for an alias, so that query gets brackets.
 pub(super) fn table_as(tokens: &mut Vec<TokenWithSpan>) {

@@ -1,6 +1,6 @@
 //! `ALTER TABLE`: its operations, one after another.
 
-use daybook_catalog::{Index, Relation, Table};
+use daybook_catalog::{Index, QualifiedName, Relation, Table};
 use daybook_format::Space;
 use daybook_query::identifier;
 use daybook_value::{Result, SqlError};
@@ -29,14 +29,9 @@ impl Editor<'_, '_> {
         else {
             return Err(SqlError::unsupported("this form of ALTER TABLE"));
         };
-        let name = self.existing(name, *if_exists)?;
+        let (written, name) = (name, self.existing(name, *if_exists)?);
         let Some(id) = self.catalog.relation_named(&name).map(Relation::id) else {
-            if let ([Op::OwnerTo { new_owner }], Some(_)) =
-                (&operations[..], self.sequence_in_use(&name))
-            {
-                return self.change_sequence(&name, Change::Owner(new_owner.clone()));
-            }
-            return self.skip_if(*if_exists, names::no_relation(&name));
+            return self.alter_part(written, &name, operations, *if_exists);
         };
         self.require_owner(id, &name.name)?;
         // An index that is built after the commit could not take other operations back with it.
@@ -56,6 +51,46 @@ impl Editor<'_, '_> {
         }
         let is_empty = self.catalog.table_by_id(id).is_some_and(|table| table.columns.is_empty());
         refuse_if(is_empty, "a table without columns")
+    }
+
+    /// A column's sequence and an index are parts of a table here, and relations in PostgreSQL.
+    fn alter_part(
+        &mut self,
+        written: &ast::ObjectName,
+        name: &QualifiedName,
+        operations: &[Op],
+        if_exists: bool,
+    ) -> Result<()> {
+        let is_sequence = self.sequence_in_use(name).is_some();
+        match operations {
+            [Op::OwnerTo { new_owner }] if is_sequence => {
+                self.change_sequence(name, Change::Owner(new_owner.clone()))
+            }
+            [Op::RenameTable { table_name: ast::RenameTableNameKind::To(new) }] if is_sequence => {
+                let new = ast::Ident::with_quote('"', names::bare(new)?);
+                self.change_sequence(name, Change::Rename(new))
+            }
+            [Op::RenameTable { table_name: ast::RenameTableNameKind::To(new) }]
+                if self.table_with_index(name).is_some() =>
+            {
+                let rename = ast::AlterIndexOperation::RenameIndex { index_name: new.clone() };
+                self.alter_index(written, &rename)
+            }
+            _ => self.skip_if_free(if_exists, name, "a table"),
+        }
+    }
+
+    /// Ends a statement that found nothing of its kind. `IF EXISTS` does not excuse another kind.
+    pub(super) fn skip_if_free(
+        &mut self,
+        if_exists: bool,
+        name: &QualifiedName,
+        kind: &str,
+    ) -> Result<()> {
+        if self.is_taken(name) {
+            return Err(names::wrong_kind(&name.name, kind));
+        }
+        self.skip_if(if_exists, names::no_relation(name))
     }
 
     /// As in PostgreSQL, what a statement drops is what was there before it, so that goes first.

@@ -33,7 +33,7 @@ impl Editor<'_, '_> {
     pub(super) fn tune(&mut self, tuning: &Tuning) -> Result<()> {
         let name = self.existing(&tuning.table, tuning.if_exists)?;
         if self.catalog.relation_named(&name).is_none() {
-            return self.skip_if(tuning.if_exists, names::no_relation(&name));
+            return self.skip_if_free(tuning.if_exists, &name, "a table");
         }
         let table = self.table_named(&tuning.table)?;
         self.require_owner(table.id, &table.name)?;

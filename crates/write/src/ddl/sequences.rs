@@ -185,7 +185,7 @@ impl Editor<'_, '_> {
         })?;
         let name = self.existing(&name, if_exists)?;
         if self.catalog.relation_named(&name).is_none() && self.sequence_in_use(&name).is_none() {
-            return self.skip_if(if_exists, names::no_relation(&name));
+            return self.skip_if_free(if_exists, &name, "a sequence");
         }
         self.change_sequence(&name, change)
     }

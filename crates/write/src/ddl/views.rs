@@ -216,7 +216,7 @@ impl Editor<'_, '_> {
         refuse_if(*materialized, "a materialized view")?;
         let name = self.existing(name, *if_exists)?;
         let Some(view) = self.catalog.relation_named(&name).cloned() else {
-            return self.skip_if(*if_exists, names::no_relation(&name));
+            return self.skip_if_free(*if_exists, &name, "a view");
         };
         view.as_view().ok_or_else(|| names::wrong_kind(&name.name, "a view"))?;
         self.require_owner(view.id(), &name.name)?;
