@@ -3,6 +3,7 @@
 use daybook_value::{Column, Context, Result, SqlError, SqlState, Type, Value, binary, text};
 
 use super::BINARY_SIGNATURE;
+use super::escapes::read_escape;
 use super::options::{CopyOptions, Format, Header};
 
 pub struct Decoder<'a> {
@@ -229,24 +230,8 @@ impl<'a> Decoder<'a> {
 
     /// Reads what follows a backslash, and returns its length.
     fn unescape(&mut self, data: &[u8]) -> Result<usize> {
-        let number = |digits: &[u8], radix, most| {
-            let digits = digits.iter().take(most).map_while(|&b| char::from(b).to_digit(radix));
-            digits.fold((0, 0), |(value, length), digit| (value * radix + digit, length + 1))
-        };
-        let (byte, length) = match *data {
-            [] => return Err(malformed("the data ends in a backslash")),
-            [b'.', ..] => return Err(malformed("the end-of-data marker is not alone on its line")),
-            [b'0'..=b'7', ..] => number(data, 8, 3),
-            [b'x', digit, ..] if digit.is_ascii_hexdigit() => {
-                let (byte, length) = number(&data[1..], 16, 2);
-                (byte, length + 1)
-            }
-            [letter, ..] => {
-                let control = b"btnvfr".iter().position(|&known| known == letter);
-                (control.map_or(letter.into(), |place| 0x08 + place as u32), 1)
-            }
-        };
-        self.unescaped.push(byte as u8);
+        let (byte, length) = read_escape(data)?;
+        self.unescaped.push(byte);
         Ok(length)
     }
 
@@ -312,6 +297,6 @@ fn take_i32(data: &mut &[u8]) -> Result<i32> {
     take(data, 4).map(|bytes| i32::from_be_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]))
 }
 
-fn malformed(message: impl Into<String>) -> SqlError {
+pub(super) fn malformed(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }

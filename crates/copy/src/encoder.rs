@@ -5,6 +5,7 @@ use std::borrow::Borrow;
 use daybook_value::{Layout, Result, Value, binary, text};
 
 use super::BINARY_SIGNATURE;
+use super::escapes::text_escape;
 use super::options::{CopyOptions, Format, Header};
 
 const LENGTH_BYTES: usize = size_of::<usize>();
@@ -132,13 +133,5 @@ impl CopyEncoder {
             }
             out.push(quote);
         }
-    }
-}
-
-/// What follows the backslash, for a byte that needs one.
-fn text_escape(byte: u8, delimiter: u8) -> Option<u8> {
-    match byte {
-        0x08..=0x0d => Some(b"btnvfr"[usize::from(byte) - 0x08]),
-        _ => (byte == b'\\' || byte == delimiter).then_some(byte),
     }
 }

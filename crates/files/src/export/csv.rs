@@ -66,7 +66,10 @@ fn field(out: &mut impl Write, text: &str, may_guard: bool, must_quote: bool) ->
     let is_special = |byte| matches!(byte, b',' | b';' | b'\t' | b'|' | b'"' | b'\n' | b'\r');
     let is_padded = text.starts_with([' ', BYTE_ORDER_MARK]) || text.ends_with(' ');
     let is_mark = ["", NULL_MARK, END_MARK].contains(&text);
-    if !(must_quote || is_guarded || is_padded || is_mark || text.bytes().any(is_special)) {
+    // Unquoted, it could pass for COPY's text format. That never has the `\x` of `BYTEA`.
+    let may_be_escaped = text.contains('\\') && !text.starts_with("\\x");
+    let is_unclear = is_padded || is_mark || may_be_escaped;
+    if !(must_quote || is_guarded || is_unclear || text.bytes().any(is_special)) {
         return out.write_all(text.as_bytes());
     }
     out.write_all(b"\"")?;

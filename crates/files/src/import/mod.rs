@@ -1,12 +1,13 @@
 //! Loads a CSV file into a table. `dump` loads a whole database.
 //!
-//! The file is read up to three times: to survey its columns, to check every value, and, if it is
+//! The file is read several times: to tell its format, to survey its columns, to check every value, and, if it is
 //! more than one transaction holds, to load it in parts. So a file that cannot be read loads
 //! nothing at any size, and only the table's constraints or an outage can stop it part way.
 
 mod cells;
 mod codes;
 mod conditions;
+mod copied;
 mod dates;
 mod dump;
 mod error;

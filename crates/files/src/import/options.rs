@@ -8,7 +8,7 @@ use encoding_rs::Encoding;
 #[derive(Clone, Debug, clap::Parser)]
 #[group(id = "import")]
 #[command(group(clap::ArgGroup::new("csv").multiple(true).requires("table").args([
-    "create", "encoding", "separator", "quotes", "empty_rows", "header_line", "columns", "skip_lines",
+    "format", "create", "encoding", "separator", "quotes", "empty_rows", "header_line", "columns", "skip_lines",
     "keep_last_row", "rename", "ignore", "decimal", "dates", "years_from", "time_zone", "nulls",
     "round", "drop_zeros", "keep_apostrophes", "trailing_separators",
 ])))]
@@ -41,6 +41,9 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value = "250000")]
     pub part_rows: NonZeroU32,
 
+    /// What wrote the file [default: plain, unless the file leaves that open]
+    #[arg(long, help_heading = "Layout")]
+    pub format: Option<Format>,
     /// The encoding of a file with no byte order mark, such as windows-1252
     #[arg(long, value_parser = encoding, default_value = "utf-8", help_heading = "Layout")]
     pub encoding: &'static Encoding,
@@ -104,6 +107,27 @@ pub struct Options {
 }
 
 impl Options {
+    /// Gives each option that was left out the value that `--format` implies.
+    pub(super) fn completed(mut self) -> Self {
+        let Some(format) = self.format.filter(|_| self.is_copied()) else { return self };
+        self.quotes.get_or_insert(if format == Format::CopyText {
+            Quotes::None
+        } else {
+            Quotes::Csv
+        });
+        self.empty_rows.get_or_insert(EmptyRows::Null);
+        Self { keep_last_row: true, keep_apostrophes: true, ..self }
+    }
+
+    /// The one that COPY writes unless it is told another.
+    pub(super) fn copy_separator(&self) -> Option<u8> {
+        self.format.filter(|_| self.is_copied()).map(Format::separator)
+    }
+
+    pub(super) fn is_copied(&self) -> bool {
+        self.format.is_some_and(|it| it != Format::Plain)
+    }
+
     /// Of `--again`, or empty.
     pub(super) fn label(&self) -> &str {
         self.again.as_deref().unwrap_or_default()
@@ -112,6 +136,33 @@ impl Options {
     /// Those under which a stopped load may be that `--append` is to take over.
     pub(super) fn labels(&self) -> impl Iterator<Item = &str> {
         [self.label()].into_iter().filter(|label| !label.is_empty()).chain([""])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    /// A person, a spreadsheet or most programs: backslashes are text, and spaces are padding
+    Plain,
+    /// PostgreSQL's COPY, in its text format: backslashes escape, and \N alone is NULL
+    CopyText,
+    /// PostgreSQL's COPY, in its CSV format: spaces and \N are text
+    CopyCsv,
+}
+
+impl Format {
+    fn separator(self) -> u8 {
+        if self == Self::CopyText { b'\t' } else { b',' }
+    }
+
+    /// The options that choose it, for a file with this separator.
+    pub(super) fn spelt(self, separator: u8) -> String {
+        let value = clap::ValueEnum::to_possible_value(&self).expect("no format is hidden");
+        let format = format!("--format {}", value.get_name());
+        match separator {
+            _ if separator == self.separator() => format,
+            b'\t' => format + " --separator tab",
+            _ => format!("{format} --separator '{}'", char::from(separator)),
+        }
     }
 }
 
@@ -182,7 +233,8 @@ fn separator(text: &str) -> Result<u8, &'static str> {
     match text.as_bytes() {
         b"tab" | b"\\t" | b"\t" => Ok(b'\t'),
         &[byte] if byte.is_ascii_punctuation() && byte != b'"' => Ok(byte),
-        _ => Err("give one punctuation mark, or the word tab"),
+        &[byte] if byte.is_ascii_control() && !b"\0\n\r".contains(&byte) => Ok(byte),
+        _ => Err("give one punctuation mark or control character, or the word tab"),
     }
 }
 

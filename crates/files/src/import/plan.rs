@@ -11,7 +11,7 @@ use super::mapping::{self, Mapped};
 use super::options::{Dates, Decimal, Options};
 use super::parts::{Checked, Converter};
 use super::rows::Source;
-use super::{Watcher, survey};
+use super::{Watcher, copied, survey};
 use crate::{Column, shown};
 
 pub struct Plan {
@@ -20,7 +20,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Reads the whole file twice. `table` is empty for a new table, and `required` names its
+    /// Reads the whole file at least twice. `table` is empty for a new table, and `required` names its
     /// columns that refuse NULL.
     pub fn make(
         file: File,
@@ -29,8 +29,10 @@ impl Plan {
         labels: &Labels,
         watcher: Watcher,
     ) -> Result<Self, ImportError> {
+        let options = options.completed();
         let layout = Layout::find(&file, &options, (table, required))?;
         let mapped = mapping::map(&layout, &options, table)?;
+        copied::check(&file, &options, &layout, (table, &mapped))?;
         let index_of = |option, name: &String| {
             mapping::find(mapped.iter().map(|column| column.name.as_str()), name)
                 .ok_or_else(|| ImportError::UnknownColumn { option, name: name.clone() })

@@ -48,6 +48,18 @@ pub enum LineProblem {
     TooWide(usize),
     #[error("both {0:?} and {1:?} could separate its fields; choose one with --separator")]
     TwoSeparators(char, char),
+    #[error(
+        "{0:?} may separate its fields. If so, name it with --separator. If it is part of the text, \
+         name the file's own separator, as in --separator ,"
+    )]
+    OtherSeparator(char),
+    #[error(
+        "if PostgreSQL's COPY wrote this file, it has the value {} here, which other files do not \
+         write so. If it did, add {options}. If not, add --format plain", shown(.value)
+    )]
+    MaybeCopied { value: String, options: String },
+    #[error("a backslash starts no valid text: {0}; if backslashes are text, use --format plain")]
+    BadEscape(String),
     #[error("there is no row here for --header-line")]
     NoHeader,
     #[error(

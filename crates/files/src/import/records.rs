@@ -2,17 +2,19 @@
 //!
 //! Unlike a general CSV reader, this one keeps whether each field was quoted, which tells NULL
 //! from empty text, and refuses a stray quote where one would guess. Spaces around a field, outside
-//! its quotes, are padding.
+//! its quotes, are padding, unless the file is in one of COPY's formats.
 
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use daybook_copy::{read_escape, text_escape};
 use encoding_rs::{Decoder, DecoderResult};
 
 use super::error::{ImportError, LineProblem};
-use super::options::{Options, Quotes};
+use super::options::{Format, Options, Quotes};
+use crate::{END_MARK, NULL_MARK};
 
 const MAX_RECORD_BYTES: usize = 33 << 20;
 const MAX_FIELDS: usize = 20_000;
@@ -26,11 +28,17 @@ pub struct Record {
     fields: Vec<(Range<usize>, bool)>,
     /// How many separators have a space after them.
     spaced: usize,
+    /// In COPY's formats, the places of the fields that were written with quotes or escapes.
+    marked: Vec<usize>,
+    has_foreign_escape: bool,
+    /// Its line ends with a carriage return, alone or before a line feed.
+    pub ends_in_return: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Field<'a> {
     pub text: &'a str,
+    /// In COPY's formats, also one that would be NULL in a plain file, and is not there.
     pub is_quoted: bool,
 }
 
@@ -49,6 +57,16 @@ impl Record {
 
     pub fn fields(&self) -> impl Iterator<Item = Field<'_>> {
         (0..self.width()).map(|place| self.field(place))
+    }
+
+    /// In COPY's formats, whether a field was written with quotes or escapes.
+    pub fn is_marked(&self, place: usize) -> bool {
+        self.marked.binary_search(&place).is_ok()
+    }
+
+    /// Whether it has an escape that COPY reads, and never writes.
+    pub fn has_foreign_escape(&self) -> bool {
+        self.has_foreign_escape
     }
 
     /// The fields that have any text.
@@ -88,31 +106,51 @@ impl Record {
     /// Reads the record that `input` starts with, and gives its length and its line breaks.
     /// `None` if more input is needed to tell.
     fn split(&mut self, input: &str, syntax: Syntax, is_all: bool) -> Split {
-        let Syntax { separator, has_quotes } = syntax;
+        let Syntax { separator, has_quotes, format, is_empty_text } = syntax;
         let bytes = input.as_bytes();
-        let is_padding = |byte: u8| byte == b' ' || (byte == b'\t' && separator != b'\t');
+        let is_padding = |byte: u8| {
+            format == Format::Plain && (byte == b' ' || (byte == b'\t' && separator != b'\t'))
+        };
         let past_padding =
             |at: usize| at + bytes[at..].iter().take_while(|&&b| is_padding(b)).count();
         let (mut at, mut breaks) = (0, 1);
         self.text.clear();
         self.fields.clear();
-        self.spaced = 0;
+        self.marked.clear();
+        (self.spaced, self.has_foreign_escape) = (0, false);
         loop {
             at = past_padding(at);
             let (start, is_quoted) = (self.text.len(), has_quotes && bytes.get(at) == Some(&b'"'));
+            let mut is_marked = is_quoted;
             if is_quoted {
                 let Some(length) = self.unquote(&input[at + 1..]) else {
                     return if is_all { Err(LineProblem::UnclosedQuote) } else { Ok(None) };
                 };
                 breaks += line_breaks(&bytes[at..at + length]);
                 at = past_padding(at + 1 + length);
+            } else if format == Format::CopyText {
+                let Some(length) = self.unescape(&input[at..], separator, is_all)? else {
+                    return Ok(None);
+                };
+                is_marked = length != self.text.len() - start;
+                breaks += line_breaks(&bytes[at..at + length]);
+                at += length;
             } else {
                 let length = memchr::memchr3(separator, b'\n', b'\r', &bytes[at..]);
                 let end = length.map_or(bytes.len(), |length| at + length);
-                self.text.push_str(input[at..end].trim_end_matches([' ', '\t']));
+                let padding = bytes[at..end].iter().rev().take_while(|&&b| is_padding(b)).count();
+                self.text.push_str(&input[at..end - padding]);
                 at = end;
             }
-            self.fields.push((start..self.text.len(), is_quoted));
+            let is_literal = match &self.text[start..] {
+                "" => is_empty_text,
+                text => format == Format::CopyCsv && text == NULL_MARK,
+            };
+            if is_marked && format != Format::Plain {
+                self.marked.push(self.width());
+            }
+            self.fields.push((start..self.text.len(), is_marked || is_literal));
+            self.ends_in_return = bytes.get(at) == Some(&b'\r');
             match bytes[at..] {
                 _ if self.width() > MAX_FIELDS => return Err(LineProblem::TooWide(MAX_FIELDS)),
                 [byte, ..] if byte == separator => {
@@ -126,6 +164,41 @@ impl Record {
                 _ => return Err(LineProblem::AfterQuote),
             }
         }
+    }
+
+    /// Takes a field of COPY's text format, and gives its length. `None` if more input is needed.
+    fn unescape(
+        &mut self,
+        input: &str,
+        separator: u8,
+        is_all: bool,
+    ) -> Result<Option<usize>, LineProblem> {
+        let (bytes, mut end) = (input.as_bytes(), 0);
+        while let Some(&byte) = bytes.get(end).filter(|it| ![separator, b'\n', b'\r'].contains(it))
+        {
+            end = bytes.len().min(end + if byte == b'\\' { 2 } else { 1 });
+        }
+        if end == bytes.len() && !is_all {
+            return Ok(None);
+        }
+        let written = &input[..end];
+        let is_line = self.fields.is_empty() && bytes.get(end) != Some(&separator);
+        if !written.contains('\\') || written == NULL_MARK || (is_line && written == END_MARK) {
+            self.text.push_str(written);
+            return Ok(Some(end));
+        }
+        let (mut rest, mut value) = (written.as_bytes(), Vec::new());
+        while let Some(at) = memchr::memchr(b'\\', rest) {
+            let (byte, length) = read_escape(&rest[at + 1..])
+                .map_err(|error| LineProblem::BadEscape(error.message.clone()))?;
+            self.has_foreign_escape |= text_escape(byte, separator) != Some(rest[at + 1]);
+            value.extend(rest[..at].iter().chain([&byte]));
+            rest = &rest[at + 1 + length..];
+        }
+        value.extend(rest);
+        let text = daybook_value::text::utf8(&value);
+        self.text.push_str(text.map_err(|error| LineProblem::BadEscape(error.message.clone()))?);
+        Ok(Some(end))
     }
 
     /// Takes what follows an opening quote, and gives its length with the closing quote.
@@ -147,6 +220,26 @@ impl Record {
 struct Syntax {
     separator: u8,
     has_quotes: bool,
+    format: Format,
+    /// An empty field is not NULL, since COPY was given another spelling for that.
+    is_empty_text: bool,
+}
+
+impl Syntax {
+    fn new(options: &Options, separator: u8) -> Self {
+        let format = options.format.unwrap_or(Format::Plain);
+        let has_null_word = match format {
+            Format::Plain => false,
+            Format::CopyText => true,
+            Format::CopyCsv => !options.nulls.is_empty(),
+        };
+        Self {
+            separator,
+            has_quotes: format != Format::CopyText && options.quotes != Some(Quotes::None),
+            format,
+            is_empty_text: has_null_word && !options.nulls.iter().any(String::is_empty),
+        }
+    }
 }
 
 type Split = Result<Option<(usize, u64)>, LineProblem>;
@@ -189,7 +282,7 @@ impl<'a> Records<'a> {
             file,
             offset: 0,
             decoder,
-            syntax: Syntax { separator, has_quotes: options.quotes != Some(Quotes::None) },
+            syntax: Syntax::new(options, separator),
             text,
             at: 0,
             line: 1,
@@ -224,6 +317,7 @@ impl<'a> Records<'a> {
                 problem:
                     LineProblem::UnclosedQuote
                     | LineProblem::AfterQuote
+                    | LineProblem::BadEscape(_)
                     | LineProblem::TooLong(_)
                     | LineProblem::TooWide(_),
                 ..

@@ -3,9 +3,12 @@
 mod header;
 mod sample;
 mod separator;
+mod untried;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+
+use encoding_rs::Encoding;
 
 use self::header::Known;
 use self::sample::Sample;
@@ -15,7 +18,9 @@ use super::records::{Record, Records};
 use crate::{Column, formula};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
-const OTHER_FORMATS: [(&[u8], &str); 7] = [
+const OTHER_FORMATS: [(&[u8], &str); 9] = [
+    (b"PGCOPY\n", "in COPY's binary format"),
+    (b"PGDMP", "an archive of pg_dump"),
     (b"PK\x03\x04", "a workbook or a zip archive"),
     (b"\xd0\xcf\x11\xe0", "an Excel workbook"),
     (b"\x1f\x8b", "compressed with gzip"),
@@ -44,6 +49,8 @@ pub struct Layout {
     pub quotes_everything: bool,
     /// Nothing has shown that its writer quotes fields, and files with this separator often do not.
     pub may_lack_quoting: bool,
+    /// It starts with a byte order mark, or its first row ends with a carriage return.
+    pub is_from_windows: bool,
 }
 
 impl Layout {
@@ -73,11 +80,13 @@ impl Layout {
         let sample = |separator| Sample::take(file, options, separator, first_line);
         let samples = SEPARATORS.map(sample);
         let known = Known::new(table.iter().map(|column| column.name.as_str()));
-        let separator = match options.separator.or(named) {
+        let separator = match options.separator.or(named).or(options.copy_separator()) {
             Some(separator) => separator,
             None => separator::choose((file, first_line), &samples, options, &known)?,
         };
         let mut sample = sample(separator);
+        let is_from_windows = Encoding::for_bom(&start).is_some()
+            || sample.rows.first().is_some_and(|row| row.ends_in_return);
         let may_lack_quoting = options.quotes.is_none() && !b",;".contains(&separator);
         if !options.columns.is_empty() {
             return Ok(Self {
@@ -90,17 +99,23 @@ impl Layout {
                 presumed_header: None,
                 quotes_everything: sample.rows.first().is_some_and(quotes_everything),
                 may_lack_quoting,
+                is_from_windows,
             });
         }
         if sample.rows.is_empty() {
             let missing = options.header_line.map(|line| LineProblem::NoHeader.at(line));
             return Err(sample.error.take().or(missing).unwrap_or(ImportError::Empty));
         }
+        let check_separator = |sample: &Sample, place| match options.separator.or(named) {
+            Some(_) => Ok(()),
+            None => untried::check(sample, place, table),
+        };
         let place = match options.header_line {
             Some(line) if sample.rows[0].line != line => return Err(LineProblem::NoHeader.at(line)),
-            Some(_) => 0,
+            Some(_) => check_separator(&sample, 0).map(|()| 0)?,
             None => {
-                let place = header::find(&sample, &known);
+                let place = if options.is_copied() { 0 } else { header::find(&sample, &known) };
+                check_separator(&sample, place)?;
                 let others = samples.into_iter().filter(|it| it.separator != separator);
                 let required = Known::new(required.iter().map(String::as_str));
                 header::check(&sample, place, (&known, &required), &Vec::from_iter(others))?;
@@ -123,6 +138,7 @@ impl Layout {
             presumed_header: (!is_sure).then(|| header.clone()),
             quotes_everything: quotes_everything(header),
             may_lack_quoting: may_lack_quoting && !fields().any(|field| field.is_quoted),
+            is_from_windows,
         })
     }
 }

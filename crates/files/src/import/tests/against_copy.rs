@@ -10,7 +10,7 @@ use daybook_value::{Column, Context, Type, Value};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use super::{line_of, try_read};
+use super::{line_of, try_read_plain};
 
 const SEEDS: u64 = 20_000;
 
@@ -275,7 +275,7 @@ fn import_gives_the_rows_of_copy_or_refuses() {
         let mut table: Vec<_> =
             case.columns.iter().map(|it| format!("{} {}", it.0, it.1)).collect();
         table.shuffle(random);
-        let (imported, copied) = (try_read(&file, &table.join(", "), &flags), case.copy());
+        let (imported, copied) = (try_read_plain(&file, &table.join(", "), &flags), case.copy());
         if let Ok(lines) = &imported {
             let file = String::from_utf8_lossy(&file);
             assert_eq!(Some(&lines[1..]), copied.as_deref(), "seed {seed}: {flags} {file:?}");

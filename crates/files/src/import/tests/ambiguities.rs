@@ -59,13 +59,14 @@ fn the_header_or_the_user_says_that_rows_end_with_a_separator() {
     for row in ["x,1,200", "x,12,50", "x,Lee,Ann", "x,Lee, Jr", "x|day\\|night", "x;\"1\";2"] {
         let separator = &row[1..2];
         let header = ["a", "b", "c"].join(separator);
-        let wanted = rows(&format!("{header}\n{row}\n{row}\n"), texts, "");
+        let wanted = rows(&format!("{header}\n{row}\n{row}\n"), texts, "--format plain");
         for count in [1, 2] {
             let (end, option) = (separator.repeat(count), format!("--trailing-separators {count}"));
             let data = format!("{row}{end}\n{row}{end}\n");
-            for (file, flags) in
-                [(format!("{header}\n{data}"), ""), (data.clone(), "--columns a,b,c")]
-            {
+            for (file, flags) in [
+                (format!("{header}\n{data}"), "--format plain"),
+                (data.clone(), "--format plain --columns a,b,c"),
+            ] {
                 refused(&file, texts, flags, &["fields, not 3", &option]);
                 refused(&file, texts, &format!("{flags} --trailing-separators 3"), &["says 3"]);
                 assert_eq!(rows(&file, texts, &format!("{flags} {option}")), wanted);

@@ -4,7 +4,7 @@
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use super::try_read;
+use super::try_read_plain;
 
 const SEEDS: u64 = 20_000;
 
@@ -179,7 +179,8 @@ impl Case {
             }),
             _ => flags.into(),
         };
-        let lines = try_read(self.file(), &table, &flags).map_err(|error| error.to_string())?;
+        let lines =
+            try_read_plain(self.file(), &table, &flags).map_err(|error| error.to_string())?;
         Ok(lines[1..].to_vec())
     }
 
@@ -329,7 +330,7 @@ fn a_header_with_any_blank_names_is_never_passed_over() {
             }
             let file = format!("{}\n{gap}{data}\n", Vec::from_iter((0..width).map(name)).join(","));
             let is_whole = named + 1 == 1 << width && gap.is_empty();
-            let read = try_read(&file, "", if is_whole { "--type drug=text" } else { "" });
+            let read = try_read_plain(&file, "", if is_whole { "--type drug=text" } else { "" });
             assert!(read.as_ref().map_or(!is_whole, |it| it.len() == 4), "{file}{read:?}");
         }
     }
@@ -350,7 +351,7 @@ fn an_amount_beside_any_other_number_loads_exactly_or_is_refused() {
         for (ty, other) in fixed.map(|(ty, it)| (ty, it.to_owned())).into_iter().chain(local) {
             for (amount, wanted) in ["1,250", "1.250"].into_iter().zip(wanted) {
                 let file = format!("a;b\n{amount};{other}\n");
-                match try_read(&file, &format!("a numeric, b {ty}"), "") {
+                match try_read_plain(&file, &format!("a numeric, b {ty}"), "") {
                     Ok(rows) => assert_eq!(rows[1].split('|').next(), Some(wanted), "{file}"),
                     Err(error) => assert!(!other.starts_with("12"), "{file}: {error}"),
                 }

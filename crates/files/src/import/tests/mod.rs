@@ -2,6 +2,7 @@
 
 mod against_copy;
 mod ambiguities;
+mod formats;
 mod layouts;
 
 use std::io::Write;
@@ -11,7 +12,7 @@ use clap::Parser;
 use daybook_value::{Context, Type, Value, text};
 
 use super::rows::Row;
-use super::{ImportError, Options, Plan};
+use super::{ImportError, LineProblem, Options, Plan};
 use crate::Column;
 
 /// The columns, then the rows, or else the error. `table` is as in `a text, b date`.
@@ -48,6 +49,27 @@ fn try_read(bytes: impl AsRef<[u8]>, table: &str, flags: &str) -> Result<Vec<Str
     };
     plan.converter.convert::<ImportError>(None, show, |_| Ok(())).unwrap();
     Ok(lines)
+}
+
+/// Says that the file is plain, if `import` asks. It may ask only where the answer matters.
+fn try_read_plain(
+    bytes: impl AsRef<[u8]>,
+    table: &str,
+    flags: &str,
+) -> Result<Vec<String>, ImportError> {
+    let read = |more: &str| try_read(&bytes, table, &format!("{flags} {more}"));
+    match read("") {
+        Err(ImportError::Line { problem: LineProblem::MaybeCopied { options, .. }, .. }) => {
+            let options = options.replace('\'', "");
+            let has_separator = flags.contains("--separator");
+            let other = options.split(" --separator").next().filter(|_| has_separator);
+            let (plain, copied) = (read("--format plain"), read(other.unwrap_or(&options)));
+            let is_alike = matches!((&plain, &copied), (Ok(one), Ok(other)) if one == other);
+            assert!(!is_alike, "{flags} {:?}", String::from_utf8_lossy(bytes.as_ref()));
+            plain
+        }
+        read => read,
+    }
 }
 
 fn line_of(values: &[Value], types: impl Iterator<Item = Type>) -> String {
