@@ -66,8 +66,10 @@ export async function logIn(page, role = "auditor", password = `${role}!`) {
  * @param {Page} page
  * @param {string} column
  * @param {string} equals
+ * @param {"is" | "contains"} match
  */
-export async function lookUp(page, column, equals) {
+export async function lookUp(page, column, equals, match = "is") {
+  await page.locator("#match").selectOption(match);
   await page.locator("#column").selectOption(column);
   await page.locator("#equals").fill(equals);
   await page.getByRole("button", { name: "Look up" }).click();

@@ -302,7 +302,7 @@ inBrowser("a search forgives spaces, and finds by a day or by part of a name", a
     ["day", "4 March 2026", "day is 2026-03-04"],
   ];
   for (const [column, typed, understood] of searches) {
-    await lookUp(page, column, typed);
+    await lookUp(page, column, typed, column === "drug" ? "contains" : "is");
     await sees(page, ".note", `1 record where ${understood}`);
     await sees(page, "td", "12345");
   }
@@ -751,6 +751,7 @@ inBrowser("the bar takes a typed search or query along, and a link leaves it", a
   write("UPDATE lots SET drug = 'saline'");
   await openTable(page, "lots");
   await page.locator("#column").selectOption("drug");
+  await page.locator("#match").selectOption("contains");
   await page.locator("#equals").fill("insulin");
   await enterPosition(page, early);
   await sees(page, ".note", "1 record where drug contains “insulin”");

@@ -5,7 +5,7 @@
 /** @typedef {{name: string, isNumber: boolean}} Column */
 /** @typedef {(string | null)[]} Row */
 /** @typedef {{columns: Column[], rows: Row[], hasMore: boolean, position: string}} Answer */
-/** @typedef {{name: string, kind: "text" | "label" | "number" | "date" | "time" | "boolean"}} Field */
+/** @typedef {{name: string, kind: "text" | "other" | "label" | "number" | "date" | "time" | "boolean"}} Field */
 /**
  * @typedef {object} Shape
  * @property {string} name For people to read. No statement may have it.
@@ -31,6 +31,9 @@
  * @property {string} horizon
  * @property {string} latest
  */
+
+/** Under this `search_path`, a `Shape`'s `sql` can be the exact name of no other table. */
+export const NO_PATH = '""';
 
 /** A request that was refused. If it was unclear, `choices` are what may have been meant. */
 export class Refusal extends Error {

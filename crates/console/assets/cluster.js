@@ -15,7 +15,17 @@ import { box, el, grouped, problem } from "./dom.js";
  * @property {number | null} [replayed_position]
  * @property {number | null} [staleness_ms]
  */
-/** @typedef {{nodes: Report[], advice: {wrong: string, remedy: string}[], all_clear: string}} Health */
+/**
+ * @typedef {object} Health
+ * @property {Report[]} nodes
+ * @property {{wrong: string, remedy: string}[]} advice
+ * @property {string} all_clear
+ * @property {Server} server
+ */
+/**
+ * The projection that serves this page.
+ * @typedef {{name: string, start: string, others: {name: string, address: string}[]}} Server
+ */
 
 const POLL_MS = 1000;
 /** Well beyond the time that a projection spends on nodes that do not answer it. */
@@ -27,14 +37,26 @@ export function clusterPage(signal) {
   /** @type {{commit: number, at: number} | undefined} */
   let last;
   let answered = new Date();
+  /** @type {Server | undefined} */
+  let server;
+  /** @param {unknown} trouble */
+  const warn = (trouble) => {
+    // The links stay as they are, so that a poll cannot take one from under a click.
+    if (page.querySelector(".silent")) {
+      page.firstChild?.replaceWith(problem(trouble));
+    } else {
+      page.replaceChildren(problem(trouble), ...(server ? [wayOn(server)] : []));
+    }
+  };
   const poll = async () => {
     if (signal.aborted) {
       return;
     }
-    const silence = setTimeout(() => page.replaceChildren(unheard(answered)), SILENCE_MS);
+    const silence = setTimeout(() => warn(unheard(answered)), SILENCE_MS);
     const askedAt = performance.now();
     try {
       const health = await api.health();
+      server = health.server;
       const commit = Math.max(0, ...health.nodes.map((node) => node.commit_position ?? 0));
       const at = performance.now();
       const rate = last?.commit
@@ -51,7 +73,11 @@ export function clusterPage(signal) {
       }
     } catch (error) {
       // Old figures must not pass for live ones.
-      page.replaceChildren(problem(error));
+      if (error instanceof api.Refusal) {
+        page.replaceChildren(problem(error));
+      } else {
+        warn(error);
+      }
     }
     clearTimeout(silence);
     setTimeout(poll, POLL_MS);
@@ -67,9 +93,29 @@ function utc(time) {
 
 /** @param {Date} since */
 function unheard(since) {
-  return problem(
-    `This projection has not answered since ${utc(since)}, so the cluster's state is unknown. ` +
-      "Every other one serves the same console.",
+  return `This projection has not answered since ${utc(since)}, so the cluster's state is unknown.`;
+}
+
+/**
+ * What can be done about a projection that does not answer, from the last that it said.
+ * @param {Server} server
+ */
+function wayOn({ name, start, others }) {
+  const links = others.map(({ name, address }) =>
+    el("a", { href: `https://${address}/#page=cluster` }, name),
+  );
+  return box(
+    "card silent",
+    el("b", {}, `This page comes from ${name}.`),
+    prose(`If it has stopped, start it again, as in \`${start}\`.`),
+    links.length > 0 &&
+      el(
+        "p",
+        {},
+        "The same console is on",
+        ...links.flatMap((it, at) => [at ? ", " : " ", it]),
+        ".",
+      ),
   );
 }
 

@@ -7,6 +7,25 @@ import { Refusal } from "./api.js";
 /** How long the old view stays while the next is coming. */
 export const PATIENCE_MS = 300;
 
+/** The characters that reorder the text around them, and are not drawn themselves. */
+const REORDERING = /(\p{Bidi_Control})/u;
+
+/**
+ * A text in pieces, with each character that would reorder it written out as its code.
+ * @param {string} text
+ * @returns {(string | HTMLElement)[]}
+ */
+export function unmasked(text) {
+  return text.split(REORDERING).map((piece, place) => {
+    if (place % 2 === 0) {
+      return piece;
+    }
+    const code = piece.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0");
+    const title = "An invisible character that reorders text";
+    return el("span", { className: "control", title }, `⟨U+${code}⟩`);
+  });
+}
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -16,7 +35,11 @@ export const PATIENCE_MS = 300;
  */
 export function el(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.flatMap((child) => (child ? [child] : [])));
+  for (const child of children) {
+    if (child) {
+      element.append(...(typeof child === "string" ? unmasked(child) : [child]));
+    }
+  }
   return element;
 }
 

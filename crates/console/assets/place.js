@@ -2,12 +2,12 @@
 // works and a view can be passed to a colleague.
 //
 // The address always names a position. That a tab is following the present is kept in its own
-// history, which a link does not carry.
+// history, which a link does not carry. So is what the other pages show: whoever is sent a query
+// must not learn which patient was looked up before it.
 
 import { el } from "./dom.js";
 
-const NOWHERE = {
-  page: "records",
+const RECORDS = {
   /** Today's name, and the id that outlasts a rename. */
   table: "",
   id: "",
@@ -15,6 +15,8 @@ const NOWHERE = {
   key: [],
   /** With `equals`, narrows the list of records. */
   column: "",
+  /** "contains", or empty for an exact search. */
+  match: "",
   equals: "",
   /** How many rows the earlier pages of a list have. */
   skip: "",
@@ -25,6 +27,9 @@ const NOWHERE = {
   reader: "",
   /** The position that the pages of that list are all of. */
   through: "",
+};
+
+const QUERY = {
   sql: "",
   /** The role whose query this is, if it is being asked again. */
   askedBy: "",
@@ -36,6 +41,12 @@ const NOWHERE = {
   type: [],
   /** @type {string[]} As JSON, since one may be null. */
   parameter: [],
+};
+
+const NOWHERE = {
+  page: "records",
+  ...RECORDS,
+  ...QUERY,
   /** A position, or empty for the present. */
   at: "",
   /** The time that `at` was found from, if one was typed. */
@@ -63,16 +74,28 @@ export function here() {
     name,
     Array.isArray(none) ? fields.getAll(name) : (fields.get(name) ?? none),
   ]);
-  return { ...Object.fromEntries(place), ...(history.state?.isPresent && { at: "" }) };
+  const { aside, isPresent } = history.state ?? {};
+  return { ...Object.fromEntries(place), ...aside, ...(isPresent && { at: "" }) };
 }
 
-/** @param {Partial<Place>} changes */
-function address(changes) {
-  const place = Object.entries({ ...here(), ...("at" in changes && { asked: "" }), ...changes });
-  const pairs = place.flatMap(([name, value]) =>
-    Array.isArray(value) ? value.map((part) => [name, part]) : value ? [[name, value]] : [],
-  );
-  return `#${new URLSearchParams(pairs)}`;
+/**
+ * A place's address, and what that leaves out because it belongs to another page.
+ * @param {Partial<Place>} changes
+ */
+function written(changes) {
+  const place = { ...here(), ...("at" in changes && { asked: "" }), ...changes };
+  /** @param {[string, unknown]} field */
+  const isAside = ([name]) =>
+    (name in QUERY && place.page !== "query") ||
+    (name in RECORDS && ["query", "cluster"].includes(place.page));
+  const fields = Object.entries(place);
+  const pairs = fields
+    .filter((field) => !isAside(field))
+    .flatMap(([name, value]) =>
+      Array.isArray(value) ? value.map((part) => [name, part]) : value ? [[name, value]] : [],
+    );
+  const aside = Object.fromEntries(fields.filter(isAside));
+  return { address: `#${new URLSearchParams(pairs)}`, aside };
 }
 
 /**
@@ -81,7 +104,8 @@ function address(changes) {
  */
 export function amend(found) {
   const isPresent = here().at === "";
-  history.replaceState({ isPresent }, "", address({ ...found, ...(isPresent && { at: shown }) }));
+  const { address, aside } = written({ ...found, ...(isPresent && { at: shown }) });
+  history.replaceState({ isPresent, aside }, "", address);
 }
 
 /** @param {string} position The one that is being shown. */
@@ -108,7 +132,8 @@ export async function go(changes) {
   const isTaken = isClockEdited() && !("at" in changes);
   const moment = isTaken ? await typed() : {};
   if (moment) {
-    history.pushState(null, "", address({ ...changes, ...moment }));
+    const { address, aside } = written({ ...changes, ...moment });
+    history.pushState({ aside }, "", address);
     dispatchEvent(new Event(MOVED));
   }
   return moment !== undefined;
@@ -120,7 +145,8 @@ export async function go(changes) {
  * @param {import("./dom.js").Child[]} children
  */
 export function link(changes, ...children) {
-  const anchor = el("a", { href: address({ at: here().at || shown, ...changes }) }, ...children);
+  const href = written({ at: here().at || shown, ...changes }).address;
+  const anchor = el("a", { href }, ...children);
   anchor.onclick = (event) => {
     if (!(event.ctrlKey || event.metaKey || event.shiftKey)) {
       event.preventDefault();

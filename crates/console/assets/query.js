@@ -1,7 +1,7 @@
 // Running a query of one's own.
 
 import * as api from "./api.js";
-import { box, el, form, grouped, later, value } from "./dom.js";
+import { box, el, form, grouped, later, unmasked, value } from "./dom.js";
 import { forgetDrafts, keepDraft, watchForm } from "./drafts.js";
 import { amend, go } from "./place.js";
 import { counted, grid, heading } from "./results.js";
@@ -34,7 +34,7 @@ export function questionOf({ sql, parameter, zone, path, type }, position) {
  */
 export async function queryPage(place, moment, signal) {
   const { sql, parameter, askedBy, zone } = place;
-  const own = moment.path || '""';
+  const own = moment.path || api.NO_PATH;
   const path = place.path || own;
   if (sql) {
     amend({ path });
@@ -85,6 +85,8 @@ export async function queryPage(place, moment, signal) {
   return box(
     "page",
     form("editor", () => run(editor.value), editor, tools),
+    unmasked(sql).length > 1 &&
+      box("note", "The query has characters that reorder its text. It is: ", el("code", {}, sql)),
     askedBy &&
       box(
         "note",

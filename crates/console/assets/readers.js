@@ -44,8 +44,8 @@ export function readersCard(view, key) {
   const call = parameters.slice(1).map((_, place) => `$${place + 2}`);
   const from = `FROM daybook.readers(${call.join(", ")}) WHERE time >= $1`;
   const source = api
-    .moment({ for: { sql: `SELECT 1 ${from}`, parameters, position: null } })
-    .then(({ position }) => ({ sql: from, parameters, position }));
+    .moment({ for: { sql: `SELECT 1 ${from}`, parameters, position: null, path: api.NO_PATH } })
+    .then(({ position }) => ({ sql: from, parameters, position, path: api.NO_PATH }));
   return box(
     "readers",
     question,

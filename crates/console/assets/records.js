@@ -1,11 +1,11 @@
 // Finding a record, and showing it with its timeline.
 
 import * as api from "./api.js";
-import { box, el, grouped, later, problem, value } from "./dom.js";
+import { box, el, grouped, later, problem, unmasked, value } from "./dom.js";
 import { amend, go, link } from "./place.js";
 import { readersCard } from "./readers.js";
 import { extent, grid, heading, pager } from "./results.js";
-import { condition, historyOf, matching, searchForm, tidied } from "./search.js";
+import { CONTAINS, condition, historyOf, matching, searchForm, tidied } from "./search.js";
 import { timelineCard } from "./timeline.js";
 
 /** @typedef {import("./place.js").Place} Place */
@@ -33,7 +33,7 @@ export async function recordsPage(place, moment, signal) {
   if (!table) {
     const which = place.table ? `no table named “${place.table}”` : "no table";
     const words = `There is ${which} that this role may read whole. The Query page reads views and single columns. `;
-    const own = { table: "", id: "", column: "", equals: "", key: [], skip: "" };
+    const own = { table: "", id: "", column: "", match: "", equals: "", key: [], skip: "" };
     return box("card empty", words, tables.length > 0 && link(own, "Go to this role's tables"));
   }
   // A link may be to a table that this one has replaced.
@@ -71,7 +71,7 @@ async function namesake(today, { position }, signal) {
   const names = answer.columns.map((column) => column.name);
   return {
     ...today,
-    columns: names.map((name) => columns.find((it) => it.name === name) ?? { name, kind: "text" }),
+    columns: names.map((name) => columns.find((it) => it.name === name) ?? { name, kind: "other" }),
     key: key.every((part) => names.includes(part)) ? key : [],
   };
 }
@@ -106,15 +106,17 @@ async function search(view) {
     return box("card", unborn(table));
   }
   const column = shape.columns.find(({ name }) => name === place.column);
-  const text = tidied(column ?? { kind: "text" }, place.equals);
+  const isPart = place.match === CONTAINS;
+  const text = tidied(column && !isPart ? column : { kind: "text" }, place.equals);
   if (!text) {
     return list(view, shape);
   }
   if (!column) {
     return box("card empty", `The table had no column ${place.column} at this position.`);
   }
-  const wanted = await condition(column, text);
-  if (shape.key.length === 1 && shape.key[0] === column.name && column.kind !== "time") {
+  const wanted = await condition(column, text, isPart);
+  const isWholeKey = shape.key.length === 1 && shape.key[0] === column.name;
+  if (isWholeKey && !isPart && column.kind !== "time") {
     // A record that was deleted, or made later, has a timeline too.
     const key = wanted.parameters;
     const sql = `SELECT 1 FROM ${historyOf(table.is, { ...table, hasStart: true })} LIMIT 1`;
@@ -147,6 +149,8 @@ async function list({ table, place, moment: { position }, signal }, shape, wante
 
   const which = `${wanted ? ` where ${wanted.words},` : ""} at position ${grouped(position)}`;
   const note = el("span", {}, `Counting the records${which}…`);
+  /** @param {string} text */
+  const say = (text) => note.replaceChildren(...unmasked(text));
   // Counting a large table takes a while, so the rows do not wait for it.
   const total =
     hasMore || (skip > 0 && rows.length === 0)
@@ -155,8 +159,8 @@ async function list({ table, place, moment: { position }, signal }, shape, wante
           .then((count) => Number(count.rows[0]?.[0]))
       : Promise.resolve(skip + rows.length);
   total.then(
-    (total) => note.replaceChildren(`${extent("record", skip, rows.length, total)}${which}`),
-    () => note.replaceChildren(`Records from ${grouped(skip + 1)}${which}; too many to count`),
+    (total) => say(`${extent("record", skip, rows.length, total)}${which}`),
+    () => say(`Records from ${grouped(skip + 1)}${which}; too many to count`),
   );
 
   /** @type {Parameters<typeof grid>[1]} */

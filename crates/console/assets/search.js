@@ -7,6 +7,8 @@ import { go } from "./place.js";
 
 /** @typedef {{sql: string, parameters: string[], words: string}} Condition */
 
+export const CONTAINS = "contains";
+
 /** @param {string} name */
 function quoted(name) {
   return `"${name.replaceAll('"', '""')}"`;
@@ -42,16 +44,21 @@ export function tidied({ kind }, typed) {
 }
 
 /**
- * Text is found by any part in any case, an enum by its whole label, and a time by its day or minute.
+ * Text is found exactly, an enum by its label in any case, and a time by its day or minute.
  * @param {api.Field} column
  * @param {string} text
+ * @param {boolean} isPart Any value is found by any part of its text, in any case.
  * @returns {Promise<Condition>}
  */
-export async function condition({ name, kind }, text) {
+export async function condition({ name, kind }, text, isPart) {
   const column = quoted(name);
-  if (kind === "text") {
+  if (isPart) {
     const sql = `strpos(lower(${column}::text), lower($1)) > 0`;
     return { sql, parameters: [text], words: `${name} contains “${text}”` };
+  }
+  if (kind === "text" || kind === "other") {
+    const sql = `${column}${kind === "other" ? "::text" : ""} = $1`;
+    return { sql, parameters: [text], words: `${name} is “${text}”` };
   }
   if (kind === "label") {
     const sql = `lower(${column}::text) = lower($1)`;
@@ -78,7 +85,11 @@ export function searchForm(tables, table, place) {
    * @param {string | undefined} chosen
    */
   const choice = (id, names, chosen) =>
-    el("select", { id }, ...names.map((name) => new Option(name, name, false, name === chosen)));
+    el(
+      "select",
+      { id },
+      ...names.map((name) => el("option", { value: name, selected: name === chosen }, name)),
+    );
   const { columns, key } = table.was ?? table.is;
   const which = choice(
     "table",
@@ -90,6 +101,7 @@ export function searchForm(tables, table, place) {
     columns.map(({ name }) => name),
     place.column || key[0],
   );
+  const match = choice("match", ["is", CONTAINS], place.match);
   const equals = el("input", { id: "equals", value: place.equals, autocomplete: "off" });
   /**
    * @param {string} column
@@ -99,6 +111,7 @@ export function searchForm(tables, table, place) {
     table: which.value,
     id: tables[which.selectedIndex]?.id ?? "",
     column,
+    match: equals && match.value === CONTAINS ? CONTAINS : "",
     equals,
     key: [],
     skip: "",
@@ -107,15 +120,17 @@ export function searchForm(tables, table, place) {
     reader: "",
     through: "",
   });
-  const shown = column.value;
+  const [shownColumn, shownMatch] = [column.value, match.value];
+  keepDraft(match, `${table.id} ${place.match}`);
   keepDraft(column, `${table.id} ${place.column}`);
   keepDraft(equals, `${table.id} ${place.equals}`);
   watchForm(equals, () => {
-    const isNew = equals.value !== place.equals || (equals.value !== "" && column.value !== shown);
+    const isAskedAnew = column.value !== shownColumn || match.value !== shownMatch;
+    const isNew = equals.value !== place.equals || (equals.value !== "" && isAskedAnew);
     return isNew ? search(column.value, equals.value) : {};
   });
   which.onchange = () => {
-    forgetDrafts(column, equals);
+    forgetDrafts(column, match, equals);
     go(search("", ""));
   };
   return form(
@@ -123,7 +138,8 @@ export function searchForm(tables, table, place) {
     () => go(search(column.value, equals.value)),
     field("Table", which),
     field("Where", column),
-    field("Has", equals),
+    field("Match", match),
+    field("Value", equals),
     el("button", { className: "primary" }, "Look up"),
   );
 }

@@ -36,6 +36,11 @@ const VERBS = new Map([
 
 const LEFT_SIGHT = "left sight";
 
+/** @param {string | null} text */
+function given(text) {
+  return text === "" ? "empty text" : (text ?? "no value");
+}
+
 /** @type {Map<string, (field: Field, event: Event) => string>} */
 const SCHEMA_CHANGES = new Map([
   ["rename table", (it) => `The table ${it.old} was renamed ${it.new}.`],
@@ -43,7 +48,7 @@ const SCHEMA_CHANGES = new Map([
   [
     "add column",
     (it, { isBetweenLives }) =>
-      `The column ${it.name} was added${isBetweenLives ? "" : `, with ${it.new ?? "no value"} here`}.`,
+      `The column ${it.name} was added${isBetweenLives ? "" : `, with ${given(it.new)} here`}.`,
   ],
   ["drop column", (it) => `The column ${it.name} was dropped.`],
   ["rename column", (it) => `The column ${it.old} was renamed ${it.new}.`],

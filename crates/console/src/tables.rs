@@ -36,7 +36,8 @@ fn describe(table: &Table, today: &Table) -> Document {
     let columns = table.columns.iter().map(|it| json!({ "name": it.name, "kind": kind(it.ty) }));
     let key: Vec<_> = key_columns(table, today).iter().map(|column| &column.name).collect();
     json!({
-        "name": table.qualified_name().to_string(),
+        // Bare, it could be taken for a table of another schema.
+        "name": if table.name.contains('.') { spelt(table) } else { table.qualified_name().to_string() },
         "sql": spelt(table),
         "columns": columns.collect::<Vec<_>>(),
         "key": key,
@@ -66,6 +67,7 @@ fn kind(ty: Type) -> &'static str {
         Type::Bool => "boolean",
         _ if ty.category() == 'N' => "number",
         _ if ty.category() == 'E' => "label",
-        _ => "text",
+        _ if ty.is_string() || ty == Type::Uuid => "text",
+        _ => "other",
     }
 }

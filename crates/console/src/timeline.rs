@@ -7,6 +7,8 @@
 //! Other rows that shared the key are shown as such.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Json;
 use axum::extract::State;
@@ -131,8 +133,18 @@ impl<'a> Record<'a> {
     ) -> Result<(Self, Position)> {
         let session = engine.resume(&pass, &[]).await?;
         let mut now = session.locate(None).await?;
-        let is_wanted = move |table: &Table| table.id.0.to_string() == request.table;
+        let exists = Arc::new(AtomicBool::new(false));
+        let seen = Arc::clone(&exists);
+        let is_wanted = move |table: &Table| {
+            let is_wanted = table.id.0.to_string() == request.table;
+            seen.fetch_or(is_wanted, Relaxed);
+            is_wanted
+        };
         let found = session.readable_tables(is_wanted).await?.pop();
+        if found.is_none() && exists.load(Relaxed) {
+            let message = "permission denied for that table";
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
         let found =
             found.and_then(|(_, lineage)| Some((lineage.at(now.position)?.clone(), lineage)));
         let (today, lineage) =
@@ -168,7 +180,10 @@ impl<'a> Record<'a> {
         let shown = if whole == 0 { versions.len() } else { whole };
         let mut events = Vec::new();
         for (place, version) in versions.iter().enumerate().take(shown) {
-            let earlier = self.state_before(version, versions.get(place + 1)).await?;
+            let mut earlier = self.state_before(version, versions.get(place + 1)).await?;
+            if let Some(earlier) = &mut earlier {
+                self.convert_untouched(earlier, version).await?;
+            }
             let is_of_another_row = self.is_of_another_row(version);
             if let Some(at) = self.hidden_from(version, &versions).filter(|at| *at < before) {
                 let (position, op) = (at.to_string(), "left sight".into());
@@ -358,6 +373,31 @@ impl<'a> Record<'a> {
         Ok(Some(state))
     }
 
+    /// Where the entry of `version` also changed a column's type, and did nothing else to its value,
+    /// gives `earlier` the value's new spelling.
+    async fn convert_untouched(&self, earlier: &mut RowState, version: &Version) -> Result<()> {
+        let RowState { table, values } = &version.state;
+        let retyped = table.columns.iter().enumerate().filter_map(|(place, column)| {
+            let was = earlier.table.place_of_cell(column.cell)?;
+            (earlier.table.columns[was].ty != column.ty).then_some((was, place))
+        });
+        let retyped = Vec::from_iter(retyped);
+        if retyped.is_empty() || !Arc::ptr_eq(table, self.table_at(version.position)) {
+            return Ok(());
+        }
+        let (older, _) = self.versions(version.position.previous(), version.position).await?;
+        let Some(converted) = older.iter().find(|it| self.follows(version, it)) else {
+            return Ok(());
+        };
+        for (was, place) in retyped {
+            // NULL may stand for the default of a column that came after that version.
+            if values[place].is_some() && converted.state.values[place] == values[place] {
+                earlier.values[was].clone_from(&values[place]);
+            }
+        }
+        Ok(())
+    }
+
     /// `history()` shows NULL for a column that came after a version, where the table shows its
     /// default. The rows of one entry all have the column, or all lack it.
     async fn fill_added(
@@ -394,12 +434,34 @@ impl<'a> Record<'a> {
              FROM daybook.schema_changes($1) \
              WHERE position >= {first} AND position < {before} AND op <> 'create table'"
         );
-        let page = self.ask(sql, vec![Some(spelt(&self.today))], self.now.position).await?;
-        let event = |row: Row| {
-            let [name, old, new] = [0, 1, 2].map(|place| row[STAMP.len() + place].clone());
-            Ok((position_in(&row)?, Event::new(&row, vec![Field { name, old: Some(old), new }])))
+        // On a path, `a.b` could also be the exact name of another table.
+        let question = Question {
+            path: Some("\"\"".into()),
+            ..question(sql, vec![Some(spelt(&self.today))], self.now.position)
         };
-        page.rows.into_iter().map(event).collect()
+        let page = question.ask(self.engine, &self.pass, Page::read).await?;
+        let mut events = Vec::new();
+        for row in page.rows {
+            let [name, mut old, mut new] = [0, 1, 2].map(|place| row[STAMP.len() + place].clone());
+            let position = position_in(&row)?;
+            if let Some("change type" | "drop column") = row[4].as_deref() {
+                old = self.type_name(old, position.previous()).await?;
+                new = self.type_name(new, position).await?;
+            }
+            events.push((position, Event::new(&row, vec![Field { name, old: Some(old), new }])));
+        }
+        Ok(events)
+    }
+
+    /// `schema_changes()` gives an enum by its OID, as `enum 65786`. This has its name at a position.
+    async fn type_name(&self, given: Option<String>, at: Position) -> Result<Option<String>> {
+        let Some(rest) = given.as_deref().and_then(|it| it.strip_prefix("enum ")) else {
+            return Ok(given);
+        };
+        let (oid, brackets) = rest.split_at(rest.find('[').unwrap_or(rest.len()));
+        let sql = "SELECT format_type($1::oid, NULL)".into();
+        let row = self.ask(sql, vec![Some(oid.into())], at).await?.rows.pop();
+        Ok(row.and_then(|mut row| row.remove(0)).map(|name| name + brackets))
     }
 
     /// All of its versions, and those from `before` on.

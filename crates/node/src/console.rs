@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::advice::{advise, all_clear};
+use crate::advice::{advise, all_clear, start_command};
 use crate::{Node, Survey, cosign};
 
 /// Beyond the time that the query itself may take.
@@ -26,7 +26,13 @@ impl Surroundings for Outlook {
         let roster = self.0.membership.roster();
         let survey = Survey::take(self.0.membership.cluster(), &roster).await;
         let (advice, all_clear) = (advise(&survey, roster.generation), all_clear(&survey));
-        json!({ "advice": advice, "all_clear": all_clear, "nodes": survey.nodes })
+        let me = self.0.membership.me();
+        let others = (roster.node.iter())
+            .filter(|it| matches!(it.name, Peer::Projection(_)) && it.name != me)
+            .map(|it| json!({ "name": it.name, "address": it.address.to_string() }));
+        let server =
+            json!({ "name": me, "start": start_command(me), "others": Vec::from_iter(others) });
+        json!({ "advice": advice, "all_clear": all_clear, "nodes": survey.nodes, "server": server })
     }
 
     fn peers(&self) -> Vec<String> {

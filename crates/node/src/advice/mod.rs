@@ -367,8 +367,12 @@ fn down(survey: &Survey) -> Option<Advice> {
     };
     Some(advice(
         format!("{} {} down.{margin}", list(&down), if down.len() == 1 { "is" } else { "are" }),
-        format!("Start each again, as in `daybook node --config cluster.toml --name {first}`."),
+        format!("Start each again, as in `{}`.", start_command(first)),
     ))
+}
+
+pub fn start_command(node: Peer) -> String {
+    format!("daybook node --config cluster.toml --name {node}")
 }
 
 /// Connections that are missing between two running nodes, told from the dialler's side.
