@@ -89,7 +89,7 @@ def rows(pair: Pair) -> tuple[object, object]:
 def run_import(url: str, file: Path, *flags: str) -> subprocess.CompletedProcess[str]:
     # An earlier case may have loaded the same rows into a table of the same name.
     label = f"--again={uuid.uuid4()}"
-    command = [os.environ["DAYBOOK"], "import", "--url", url, label, *flags, file]
+    command = [os.environ["DAYBOOK"], "import", "--url", url, label, *flags, str(file)]
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
