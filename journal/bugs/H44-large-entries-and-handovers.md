@@ -40,5 +40,12 @@ After an unplanned election, writers still wait for the entry. Its bytes must cr
 **A backlog of smaller entries.** The `opsfix3` tester, a model, found that a handover waited only for single entries of over 2 MiB. Smaller ones now add up to that: the scenario `handover-drains-backlog`.
 Only those from before the drain count, or a steady load would keep moving its end. `daybook lead` now also waits for a projection that is merely far behind.
 
-**Open.** A drain lasts 6 s at most, and `availability/handover_beside_entries_of_2mb` has a backlog of 8 s. Its write no longer gets `YD003`, but the projection then sheds its client.
-A longer drain would only move that edge, and would delay every stop beside a slow projection.
+## A drain that does not finish
+
+A drain lasts 6 s at most, and `availability/handover_beside_entries_of_2mb` has a backlog of 8 s. The handover then went ahead, and the projection shed its client.
+A longer drain would only move that edge. So the leader now drops the request, and `daybook lead` names the projection. The scenario is `handover-refuses-overdue-drain`.
+
+The leader decides, since a large entry can come between a command's look and its request. Only with a leader of 0.6.0 does the command look for itself.
+It does not repeat its request during a drain: one that crossed the refusal would move the lead after the command had said no.
+
+A stopping leader still goes ahead, and so does an election. A projection that far behind is right to send its clients elsewhere.

@@ -39,7 +39,10 @@ pub enum Input {
     /// Keep stepping until [`crate::Replica::can_stop`], or for a second.
     HandOver,
     /// If this replica leads: pass the leadership to that one, should it be fit and up to date.
+    /// It first waits for large entries, and is refused if they take too long: see [`crate::Drained`].
     HandOverTo(LogId),
+    /// The same with no such wait.
+    HandOverNow(LogId),
     /// Raises the floor, and unlinks what is below it. An order that does not fit is dropped.
     Trim(Trim),
 }

@@ -38,7 +38,7 @@ pub use hard_state::FILE as MARKER_FILE;
 pub use message::{ClientId, PeerMessage};
 pub use offline::{Genesis, LogBuilder, LogReader, create};
 pub use replica::Replica;
-pub use status::{Counters, Measurements, Role, Status, Trouble};
+pub use status::{Counters, Drained, Measurements, Role, Status, Trouble};
 pub use storage::{ArchivedLog, Done, FLOOR_FILES, Floor, Job, Lane, Surplus, Trim};
 
 /// The bugs that `daybook_format::probe::plant` can plant in this crate.

@@ -10,7 +10,7 @@ use crate::Floor;
 use crate::serve::Bequest;
 
 /// A projection or a tool, under any number that the driver likes. Each has at most one feed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId(pub u64);
 
 /// A message from one replica to another. The transport authenticates the sender.

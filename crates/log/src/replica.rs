@@ -140,6 +140,7 @@ impl Replica {
             open_segments: 0,
             feeds: 0,
             sound: Vec::new(),
+            drained: crate::Drained::Idle,
             wrong_clocks: Vec::new(),
             is_disk_slow: false,
             measured: Measurements::default(),

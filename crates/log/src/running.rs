@@ -90,7 +90,10 @@ impl Running {
             Input::Trim(trim) => core.storage.trim(trim),
             Input::HandOver => self.raft.is_retiring = true,
             Input::HandOverTo(heir) => {
-                self.raft.leader.iter_mut().for_each(|it| it.handover.request(core, heir))
+                self.raft.leader.iter_mut().for_each(|it| it.handover.request(core, heir, true))
+            }
+            Input::HandOverNow(heir) => {
+                self.raft.leader.iter_mut().for_each(|it| it.handover.request(core, heir, false))
             }
             Input::Done(done) => match *done.0 {
                 Outcome::Write(done) => core.storage.finish_write(core.now.time, done)?,
@@ -274,6 +277,7 @@ impl Running {
             open_segments,
             feeds: self.feeds.count(),
             sound: leader.map(|leader| leader.sound(core)).unwrap_or_default(),
+            drained: leader.map(|it| it.handover.drained.clone()).unwrap_or_default(),
             wrong_clocks: leader.map(wrong_clocks).unwrap_or_default(),
             is_disk_slow: storage.has_hung_lately(core.now.time),
             measured: self.raft.measured(core),

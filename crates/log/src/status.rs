@@ -6,6 +6,8 @@ use std::time::Duration;
 use daybook_format::{Incarnation, LogId, Position, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::ClientId;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub role: Role,
@@ -26,6 +28,8 @@ pub struct Status {
     pub sound: Vec<LogId>,
     /// From the leader: the replicas whose clocks are too far from a majority's to help date entries.
     pub wrong_clocks: Vec<LogId>,
+    /// From the leader.
+    pub drained: Drained,
     /// Whether a write has taken seconds, just now or lately.
     pub is_disk_slow: bool,
     pub measured: Measurements,
@@ -43,6 +47,17 @@ impl Status {
         };
         self.troubles.iter().map(count).sum()
     }
+}
+
+/// How a planned handover's wait for large entries stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Drained {
+    #[default]
+    Idle,
+    Waiting,
+    /// The last one that was asked for took too long, and will not happen. These projections lacked
+    /// a large entry. If there are none, a log replica did.
+    Refused(Vec<ClientId>),
 }
 
 /// What it has measured of the other replicas.

@@ -36,6 +36,7 @@ enum Request {
     CommitWitnessed,
     AskArchives,
     ProveArchives(Vec<String>, Position),
+    HandOverNow(LogId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,6 +174,11 @@ impl Control {
         self.ask(Request::HandOver(heir)).await.map(drop)
     }
 
+    /// The same with no wait for large entries. The leader's build must know cluster version 8.
+    pub async fn hand_over_now(&mut self, heir: LogId) -> Result<(), ControlError> {
+        self.ask(Request::HandOverNow(heir)).await.map(drop)
+    }
+
     async fn ask(&mut self, request: Request) -> Result<Outcome, ControlError> {
         let sending = timeout(SILENCE_LIMIT, frame::send(&mut self.0, &request));
         sending.await.map_err(io::Error::from)??;
@@ -272,6 +278,13 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 Role::Projection(handle) if handle.commit_witnessed().await => Ok(Outcome::Nothing),
                 Role::Log(log) if log.owes_no_records() => Ok(Outcome::Nothing),
                 _ => Err("it could not commit the latest records of reads".into()),
+            },
+            Request::HandOverNow(heir) => match &node.role {
+                Role::Log(log) => {
+                    log.hand_over_now(heir);
+                    Ok(Outcome::Nothing)
+                }
+                Role::Projection(_) => Err("it is not a log replica".into()),
             },
             Request::HandOver(heir) => match &node.role {
                 Role::Log(log) => {

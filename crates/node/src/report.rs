@@ -126,6 +126,12 @@ pub struct LogReport {
     /// From the leader: the replicas that count, answer, can write and are near the commit point.
     #[serde(default)]
     pub sound: Vec<Peer>,
+    /// From the leader: whether a planned handover is waiting for large entries.
+    #[serde(default)]
+    pub draining: bool,
+    /// From a leader that has refused its last handover: the projections that still lacked a large entry.
+    #[serde(default)]
+    pub undrained: Option<Vec<Peer>>,
     /// How many replicas' disks it found empty or newly installed, if that prevents an election.
     #[serde(default)]
     pub blank_disks: usize,

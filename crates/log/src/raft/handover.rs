@@ -1,7 +1,9 @@
 //! Leadership transfer: the leader stops taking proposals, and tells an heir to stand.
 //!
-//! One that an operator has planned first waits for large entries, while small ones go on. It
-//! waits for no other to commit. The order to stand names the leader's last entry and travels
+//! One that an operator has planned first waits for large entries, while small ones go on. If they
+//! take too long it is refused, unless this leader is stopping.
+//!
+//! It waits for no other entry to commit. The order to stand names the leader's last entry and travels
 //! behind it, so an heir that obeys has the whole log, and commits the rest in its own term. The
 //! heir is elected by an ordinary vote, so a late or mistaken order costs time and nothing else.
 
@@ -10,10 +12,10 @@ use daybook_format::{LogId, Position, Time};
 
 use super::progress::Report;
 use super::streak::Streak;
-use crate::TICK;
 use crate::core::{Core, Latencies};
 use crate::message::Says;
-use crate::serve::Sequencer;
+use crate::serve::{Draining, Sequencer};
+use crate::{Drained, TICK};
 
 #[derive(Debug)]
 pub struct Handover {
@@ -27,6 +29,7 @@ pub struct Handover {
     /// The last entry that an order with locks has named. An heir may obey that order, however
     /// late, until a later entry has committed.
     pub bequeathed_at: Option<Position>,
+    pub drained: Drained,
 }
 
 /// A chosen heir.
@@ -57,12 +60,14 @@ impl Handover {
             outdone: Streak::default(),
             lacks_time: Streak::default(),
             bequeathed_at: None,
+            drained: Drained::Idle,
         }
     }
 
-    /// An operator's.
-    pub fn request(&mut self, core: &Core, heir: LogId) {
-        self.choose(core, heir, true);
+    /// An operator's. Only a planned one drains.
+    pub fn request(&mut self, core: &Core, heir: LogId, is_planned: bool) {
+        self.drained = Drained::Idle;
+        self.choose(core, heir, is_planned);
     }
 
     fn choose(&mut self, core: &Core, heir: LogId, is_planned: bool) {
@@ -115,6 +120,9 @@ impl Handover {
         let is_struggling =
             storage.is_full() || storage.unwritten_bytes() >= core.config.sizes.unwritten_bytes / 2;
         self.request.take_if(|request| self.attempt.is_none() && now >= request.expires);
+        if self.drained == Drained::Waiting {
+            self.drained = Drained::Idle;
+        }
         if !is_retiring && !is_struggling && self.request.is_none() {
             self.attempt = None;
             sequencer.drain.end();
@@ -128,11 +136,21 @@ impl Handover {
         if self.attempt.is_none()
             && !is_struggling
             && let Some(held) = awaited.map(|it| it.durable).max()
-            && sequencer.drain.lasts(core, held)
         {
-            reached("log-handover-drains");
-            self.request.iter_mut().for_each(|it| it.expires = now + timing.election);
-            return true;
+            match sequencer.drain.advance(core, held) {
+                Draining::Waits => {
+                    reached("log-handover-drains");
+                    self.request.iter_mut().for_each(|it| it.expires = now + timing.election);
+                    self.drained = Drained::Waiting;
+                    return true;
+                }
+                Draining::Overdue(lagging) if !is_retiring => {
+                    (self.request, self.drained) = (None, Drained::Refused(lagging));
+                    sequencer.drain.end();
+                    return true;
+                }
+                Draining::Overdue(_) | Draining::Finished => {}
+            }
         }
         let is_chosen = |it: &Report| {
             self.request.is_some_and(|r| r.heir == it.member.id && it.durable >= r.needs)

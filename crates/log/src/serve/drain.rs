@@ -18,6 +18,13 @@ const REPORT_LIFE: Duration = Duration::from_secs(1);
 /// to its wait limit.
 const BYTES_PER_HELD_SECOND: f64 = (4 << 20) as f64;
 
+pub enum Draining {
+    Finished,
+    Waits,
+    /// With the projections that still lack a large entry. If none does, a log replica lacks it.
+    Overdue(Vec<ClientId>),
+}
+
 #[derive(Debug, Default)]
 pub struct Drain {
     began: Option<Time>,
@@ -48,15 +55,21 @@ impl Drain {
         is_large(core, bytes) && self.began.is_some_and(|at| core.now.time.since(at) < longest())
     }
 
-    /// Begins or goes on, and returns whether the handover must still wait. `heir_holds` is the
-    /// end of the heir's log.
-    pub fn lasts(&mut self, core: &Core, heir_holds: Position) -> bool {
+    /// Begins or goes on. `heir_holds` is the end of the heir's log.
+    pub fn advance(&mut self, core: &Core, heir_holds: Position) -> Draining {
         let now = core.now.time;
-        let heard = self.applied.values().filter(|(_, heard)| now.since(*heard) < REPORT_LIFE);
-        let mut ends =
-            heard.map(|&(applied, _)| applied).chain([heir_holds, core.storage.commit()]);
-        now.since(*self.began.get_or_insert(now)) < LONGEST_DRAIN
-            && ends.any(|end| end < self.last_large)
+        let began = *self.began.get_or_insert(now);
+        let lagging = self.applied.iter().filter(|(_, (applied, heard))| {
+            now.since(*heard) < REPORT_LIFE && *applied < self.last_large
+        });
+        let mut lagging = lagging.map(|(&client, _)| client).peekable();
+        if lagging.peek().is_none() && heir_holds.min(core.storage.commit()) >= self.last_large {
+            Draining::Finished
+        } else if now.since(began) < LONGEST_DRAIN {
+            Draining::Waits
+        } else {
+            Draining::Overdue(lagging.collect())
+        }
     }
 
     pub fn end(&mut self) {

@@ -13,6 +13,7 @@ mod ranges;
 mod sequencer;
 
 pub use certifier::KeyTable;
+pub use drain::Draining;
 pub use feeds::{Feeds, Following};
 pub use loans::Loans;
 pub use parts::Parts;

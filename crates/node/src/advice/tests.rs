@@ -24,6 +24,8 @@ fn healthy() -> Survey {
         let (commit_position, last_position) = (Some(900), Some(900));
         let (leader, term) = (number == 1, Some(1));
         let log = LogReport {
+            draining: false,
+            undrained: None,
             clock_problem: None,
             clocks_disagree: false,
             wrong_clocks: Vec::new(),

@@ -19,8 +19,8 @@ use daybook_archive::tail::Watch;
 use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, LONGEST_DRAIN, OWN_WAIT_LIMIT, Query};
-use daybook_format::{LogId, Position};
-use daybook_log::{Config, Input, Replica, Role, Status, Trouble};
+use daybook_format::{LogId, Position, ProjectionId};
+use daybook_log::{ClientId, Config, Drained, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -125,6 +125,8 @@ impl LogHandle {
         };
         let of_time =
             |it: &&Trouble| matches!(it, Trouble::ClocksDisagree | Trouble::DatedAhead { .. });
+        let projection =
+            |it: &ClientId| it.0.try_into().map(|id| Peer::Projection(ProjectionId(id)));
         Condition {
             state: if serving { NodeState::Serving } else { NodeState::Recovering },
             problem: status.troubles.iter().find(own).map(Trouble::to_string),
@@ -146,6 +148,13 @@ impl LogHandle {
                 clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),
                 wrong_clocks: status.wrong_clocks.iter().copied().map(Peer::Log).collect(),
                 sound: status.sound.iter().copied().map(Peer::Log).collect(),
+                draining: status.drained == Drained::Waiting,
+                undrained: match &status.drained {
+                    Drained::Refused(clients) => {
+                        Some(clients.iter().flat_map(projection).collect())
+                    }
+                    _ => None,
+                },
                 blank_disks: status.blank_disks(),
                 tree: Some(self.tree.status()),
                 trim: self.trimming.report(),
@@ -175,6 +184,10 @@ impl LogHandle {
 
     pub fn hand_over_to(&self, heir: LogId) {
         self.inbox.leave(Arrival::Input(Input::HandOverTo(heir)));
+    }
+
+    pub fn hand_over_now(&self, heir: LogId) {
+        self.inbox.leave(Arrival::Input(Input::HandOverNow(heir)));
     }
 
     /// Passes the leadership on, if this replica has it and another can take it.

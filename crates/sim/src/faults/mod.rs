@@ -146,7 +146,7 @@ impl World {
                 self.machine(node).crash_cuts_power = self.rng.random();
             }
             FaultKind::HandOver => return self.hand_over(node),
-            FaultKind::MoveLead => return self.move_lead(node),
+            FaultKind::MoveLead => return self.move_lead(node, daybook_log::Input::HandOverTo),
             FaultKind::Pause => {
                 self.pause(node);
                 self.later(Undo::Resume(node));
@@ -250,10 +250,13 @@ impl World {
         true
     }
 
-    pub fn move_lead(&mut self, heir: Node) -> bool {
+    pub fn move_lead(
+        &mut self,
+        heir: Node,
+        ask: fn(daybook_format::LogId) -> daybook_log::Input,
+    ) -> bool {
         let (Node::Log(heir), Some(leader)) = (heir, self.leader()) else { return false };
-        let ask = daybook_log::Input::HandOverTo(self.logs[heir].id);
-        self.work(Node::Log(leader), Work::Log(ask));
+        self.work(Node::Log(leader), Work::Log(ask(self.logs[heir].id)));
         true
     }
 

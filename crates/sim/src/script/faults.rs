@@ -71,7 +71,16 @@ impl Story<'_> {
                     _ => format!("elections: {count}"),
                 });
             }
-            "lead" => assert!(self.world.move_lead(self.node(command.target())), "nobody leads"),
+            "lead" | "lead-now" => {
+                use daybook_log::Input::{HandOverNow, HandOverTo};
+                let ask = if command.name == "lead" { HandOverTo } else { HandOverNow };
+                assert!(self.world.move_lead(self.node(command.target()), ask), "nobody leads");
+            }
+            "drain" => {
+                let leader = &self.world.logs[self.world.leader().expect("somebody leads")];
+                let drained = leader.replica.as_ref().expect("it runs").status().drained;
+                self.print(format!("drain: {drained:?}"));
+            }
             "heal" => self.world.mend_network(),
             "add-projection" => {
                 let index = self.world.add_projection();
