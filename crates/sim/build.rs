@@ -13,6 +13,7 @@ const UNDER_TEST: &[&str] = &[
     "../projection/src",
     "../proof/src",
     "../witness/src",
+    "../wire/src",
     "../session/src",
     "../query/src",
     "../write/src",

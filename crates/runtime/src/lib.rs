@@ -1,4 +1,4 @@
-//! Clocks, timers, threads and randomness, for every crate from `session` down.
+//! Clocks, timers, threads and randomness, for every crate from `wire` down.
 //!
 //! A thread works for one [`Runtime`], as it does for one account of memory, and whatever it starts
 //! inherits that. So no code is handed anything. It is the machine's own unless a [`Simulated`] is
@@ -26,7 +26,9 @@ pub use task::{
     Job, JobFailed, block_at_most, block_for, block_on, first, is_parallel, spawn, spawn_blocking,
     spawn_thread, spawn_yielding, yield_now,
 };
-pub use time::{Elapsed, Instant, since_1970, sleep, sleep_until, timeout, timeout_at};
+pub use time::{
+    Elapsed, Instant, since_1970, sleep, sleep_until, timeout, timeout_at, timeout_unboxed,
+};
 
 pub type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 pub type Work = Box<dyn FnOnce() + Send>;

@@ -3,9 +3,10 @@
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
-use futures_util::FutureExt;
+use futures_util::future::Either;
+use futures_util::{FutureExt, TryFutureExt};
 
-use crate::{first, with};
+use crate::{CURRENT, first, with};
 
 /// Beyond any wait, and within what every clock can hold.
 const LONGEST: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
@@ -84,4 +85,16 @@ pub fn timeout_at<F: Future>(
     future: F,
 ) -> impl Future<Output = Result<F::Output, Elapsed>> {
     first(future.map(Ok), sleep_until(at).map(|()| Err(Elapsed)))
+}
+
+/// [`timeout`] for a wait that most requests have. The machine's timer is then part of the future,
+/// which makes that about 100 bytes larger, and spares an allocation.
+pub fn timeout_unboxed<F: Future>(
+    limit: Duration,
+    future: F,
+) -> impl Future<Output = Result<F::Output, Elapsed>> {
+    match CURRENT.with_borrow(Option::is_some) {
+        true => Either::Left(timeout(limit, future)),
+        false => Either::Right(tokio::time::timeout(limit, future).map_err(|_| Elapsed)),
+    }
 }

@@ -103,6 +103,11 @@ fn sql_sessions_keep_every_promise() {
         "canceled",
         "expired",
         "id-closed",
+        "prepared-whole",
+        "prepared-part",
+        "stale",
+        "cut-off",
+        "hung-up",
     ];
     for ending in endings.map(|ending| format!("sql-{ending}")) {
         assert!(tally.work.get(&*ending) > Some(&10), "{ending} is rare: {:?}", tally.work);

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use daybook_memory::Footprint;
-use daybook_session::{CancelKey, Column, Layout, Notice, Tag, TransactionStatus};
+use daybook_session::{CancelKey, Column, Layout, Notice, Session, Tag, TransactionStatus};
 use daybook_value::{SqlError, SqlState, Type, Value, binary, text};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
@@ -142,7 +142,16 @@ impl Messages {
         });
     }
 
-    pub fn cancel_key(&mut self, key: CancelKey) {
+    /// The end of a login.
+    pub fn welcome(&mut self, session: &mut Session) -> &mut Self {
+        self.authentication(Authentication::Done);
+        session.report_parameters(|name, value| self.parameter_status(name, value));
+        self.cancel_key(session.cancel_key());
+        self.ready(session.status());
+        self
+    }
+
+    fn cancel_key(&mut self, key: CancelKey) {
         self.message(b'K', |out| {
             put_u32(out, key.session);
             put_u32(out, key.secret);

@@ -4,16 +4,21 @@
 //! A request that ends in Sync costs one read and one write. Left out: replication, the function
 //! call message, GSSAPI, and every login method but SCRAM-SHA-256.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
+
 mod attendance;
 mod backend;
 mod connection;
 mod frontend;
 mod input;
+#[allow(clippy::disallowed_methods, reason = "the simulator's clients begin after their login")]
 mod login;
 mod lookahead;
+#[allow(clippy::disallowed_methods, reason = "only a login draws a nonce")]
 mod scram;
 mod server;
 mod socket;
+mod stream;
 mod tls;
 
 use daybook_value::SqlError;
@@ -23,6 +28,7 @@ pub use connection::Habit;
 pub use input::MAX_MESSAGE_BYTES;
 pub use login::LOGIN_TIME_LIMIT;
 pub use server::{Client, Server};
+pub use stream::Transport;
 pub use tls::{Tls, TlsError};
 
 /// Why a message could not be carried out.

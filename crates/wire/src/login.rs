@@ -30,7 +30,7 @@ const MAX_WAITING: usize = 4096;
 /// The first byte of a TLS handshake. No startup message is long enough to begin with it.
 const TLS_HANDSHAKE: u8 = 0x16;
 
-pub type Stream = TlsStream<Socket>;
+type Secured = TlsStream<Socket>;
 
 pub struct Door {
     tls: daybook_lock::RwLock<Tls>,
@@ -54,7 +54,7 @@ impl Door {
         &self,
         socket: TcpStream,
         dismissal: Option<&'static str>,
-    ) -> Option<(Stream, Input, Session)> {
+    ) -> Option<(Secured, Input, Session)> {
         match tokio::time::timeout(LOGIN_TIME_LIMIT, self.try_admit(socket, dismissal))
             .await
             .ok()?
@@ -71,7 +71,7 @@ impl Door {
         &self,
         mut socket: TcpStream,
         dismissal: Option<&'static str>,
-    ) -> Result<Option<(Stream, Input, Session)>, Fault> {
+    ) -> Result<Option<(Secured, Input, Session)>, Fault> {
         let _place = self.waiting.acquire().await;
         socket.set_nodelay(true)?;
         let (peer, tls) = (socket.peer_addr()?, self.tls.read().clone());
@@ -121,7 +121,7 @@ impl Door {
 
     async fn log_in(
         &self,
-        stream: &mut Stream,
+        stream: &mut Secured,
         input: &mut Input,
         peer: SocketAddr,
         tls: &Tls,
@@ -171,10 +171,7 @@ impl Door {
         let (login, server_final) = login.judge(|| exchange.finish(&client_final)).await?;
         let mut session = login.admit(&settings).await?;
         out.authentication(Authentication::Final(&server_final));
-        out.authentication(Authentication::Done);
-        session.report_parameters(|name, value| out.parameter_status(name, value));
-        out.cancel_key(session.cancel_key());
-        out.ready(session.status());
+        out.welcome(&mut session);
         out.send(stream).await?;
         Ok(Some(session))
     }
@@ -190,7 +187,7 @@ async fn secure(
     mut socket: TcpStream,
     start: TlsStart,
     tls: &Tls,
-) -> Result<Option<Stream>, Fault> {
+) -> Result<Option<Secured>, Fault> {
     if start == TlsStart::Asked {
         socket.write_all(b"S").await?;
     }
@@ -209,7 +206,7 @@ async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> Result<Opening, 
     Ok(Opening::decode(&body)?)
 }
 
-async fn read_answer<'a>(stream: &mut Stream, input: &'a mut Input) -> Result<Fields<'a>, Fault> {
+async fn read_answer<'a>(stream: &mut Secured, input: &'a mut Input) -> Result<Fields<'a>, Fault> {
     loop {
         match input.next_within(MAX_LOGIN_MESSAGE_BYTES)? {
             Some(frame) if frame.tag == b'p' => return Ok(input.fields(&frame)),

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use daybook_runtime::timeout_unboxed;
 use tokio::io::AsyncRead;
 
 use crate::frontend::tag;
@@ -37,7 +38,7 @@ pub async fn read_on(
 ) {
     let may_read = |input: &Input| is_undecided(input) && input.unfinished_bytes() <= LONGEST_BYTES;
     let reading = async { while may_read(input) && input.fill(stream, keep).await.is_ok() {} };
-    tokio::time::timeout(PATIENCE, reading).await.unwrap_or_default();
+    timeout_unboxed(PATIENCE, reading).await.unwrap_or_default();
 }
 
 #[cfg(test)]

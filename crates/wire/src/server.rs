@@ -11,13 +11,15 @@ use std::time::Duration;
 
 use daybook_lock::Mutex;
 use daybook_memory::{Footprint, prefetch_whole};
-use daybook_session::Engine;
+use daybook_session::{Engine, Session};
 use tokio::net::TcpStream;
 
 use crate::attendance::{Attendance, Attendee};
+use crate::backend::Messages;
 use crate::connection::{Connection, Habit};
 use crate::input::Input;
 use crate::login::Door;
+use crate::stream::{Stream, Transport};
 use crate::{Tls, Waits};
 
 /// The pause between looks at a drain's progress.
@@ -29,73 +31,82 @@ const SURVEY_GAP: u32 = 256;
 /// Cloning shares it. It may serve while the projection is still recovering: connections are then
 /// refused with `57P03`.
 #[derive(Clone)]
-pub struct Server(Arc<Shared>);
+pub struct Server {
+    door: Arc<Door>,
+    roster: Arc<Roster>,
+}
 
-struct Shared {
-    door: Door,
+/// The clients that have logged in.
+struct Roster {
     attendance: Arc<Attendance>,
     /// Each session's task, registered beforehand so that an ordinary read pays nothing for draining.
     sessions: Mutex<HashMap<u64, (Waker, Arc<Attendee>)>>,
     next_session: AtomicU64,
 }
 
+impl Roster {
+    fn new() -> Arc<Self> {
+        let (sessions, next_session) = Default::default();
+        Arc::new(Self { attendance: Arc::new(Attendance::new()), sessions, next_session })
+    }
+
+    fn enrol(self: Arc<Self>, stream: Stream, input: Input, mut session: Session) -> Box<Client> {
+        session.rest();
+        let attendee = Arc::new(Attendee::new(self.attendance.clone()));
+        let number = self.next_session.fetch_add(1, Relaxed);
+        Box::new(Client {
+            connection: Connection::new(stream, session, attendee.clone()),
+            input,
+            attendee,
+            registered: Registered(self, number),
+        })
+    }
+}
+
 impl Server {
     pub fn new(tls: Tls, engine: Engine) -> Self {
-        Self(Arc::new(Shared {
-            door: Door::new(tls, engine),
-            attendance: Arc::new(Attendance::new()),
-            sessions: Mutex::default(),
-            next_session: AtomicU64::new(0),
-        }))
+        Self { door: Arc::new(Door::new(tls, engine)), roster: Roster::new() }
     }
 
     /// Gives later connections another certificate.
     pub fn set_tls(&self, tls: Tls) {
-        self.0.door.set_tls(tls);
+        self.door.set_tls(tls);
     }
 
     /// Logs a client in, from the first byte that it sends. Give each a task of its own.
     pub async fn admit(&self, socket: TcpStream) -> Option<Box<Client>> {
-        let attendance = &self.0.attendance;
         // Boxed so that the login's state is freed, not carried for the life of the connection.
-        let admitted = Box::pin(self.0.door.admit(socket, attendance.dismissal())).await;
-        let (stream, input, mut session) = admitted?;
-        session.rest();
-        let attendee = Arc::new(Attendee::new(attendance.clone()));
-        Some(Box::new(Client {
-            connection: Connection::new(stream, session, attendee.clone()),
-            input,
-            attendee,
-            registered: Registered(self.0.clone(), self.0.next_session.fetch_add(1, Relaxed)),
-        }))
+        let admitted = Box::pin(self.door.admit(socket, self.roster.attendance.dismissal())).await;
+        let (stream, input, session) = admitted?;
+        Some(self.roster.clone().enrol(Stream::Tls(stream), input, session))
     }
 
     /// Sends clients away as [`Server::drain`] does, or stops doing so.
     pub fn shed(&self, is_shedding: bool) {
-        self.0.attendance.is_shedding.store(is_shedding, SeqCst);
+        self.roster.attendance.is_shedding.store(is_shedding, SeqCst);
         self.wake_sessions();
     }
 
     fn wake_sessions(&self) {
-        self.0.sessions.lock().values().for_each(|(task, _)| task.wake_by_ref());
+        self.roster.sessions.lock().values().for_each(|(task, _)| task.wake_by_ref());
     }
 
     pub fn waits(&self) -> Waits {
-        self.0.attendance.waits()
+        self.roster.attendance.waits()
     }
 
     /// How many requests that are still unanswered have waited for longer than this.
     pub fn waiting_longer_than(&self, time: Duration) -> usize {
-        self.0.sessions.lock().values().filter(|(_, it)| it.waited() > Some(time)).count()
+        self.roster.sessions.lock().values().filter(|(_, it)| it.waited() > Some(time)).count()
     }
 
     /// Refuses new connections with `57P03`, and ends each session with `57P01` once it is idle
     /// outside a transaction. Returns when none is left.
     pub async fn drain(&self) {
-        self.0.attendance.is_draining.store(true, SeqCst);
+        self.roster.attendance.is_draining.store(true, SeqCst);
         self.wake_sessions();
-        while !self.0.sessions.lock().is_empty() {
-            tokio::time::sleep(PAUSE).await;
+        while !self.roster.sessions.lock().is_empty() {
+            daybook_runtime::sleep(PAUSE).await;
         }
     }
 }
@@ -109,6 +120,17 @@ pub struct Client {
 }
 
 impl Client {
+    /// Gives a session that is already open to a client within the process, which hears what ends
+    /// any login. It belongs to no server, so none sends it away. `None` if it has gone.
+    pub async fn local(
+        transport: impl Transport + 'static,
+        mut session: Session,
+    ) -> Option<Box<Self>> {
+        let mut stream = Stream::Local(Box::new(transport));
+        Messages::default().welcome(&mut session).send(&mut stream).await.ok()?;
+        Some(Roster::new().enrol(stream, Input::new(), session))
+    }
+
     pub fn habit(&self) -> Habit {
         self.connection.habit()
     }
@@ -121,8 +143,8 @@ impl Client {
     ) -> Option<Box<Self>> {
         let waker = poll_fn(|task| Poll::Ready(task.waker().clone())).await;
         self.connection.settle_in(waker.clone());
-        let Registered(server, number) = &self.registered;
-        server.sessions.lock().insert(*number, (waker, self.attendee.clone()));
+        let Registered(roster, number) = &self.registered;
+        roster.sessions.lock().insert(*number, (waker, self.attendee.clone()));
         let mut requests = FIRST_SURVEY;
         loop {
             let mut left = requests;
@@ -158,7 +180,7 @@ impl Client {
     }
 }
 
-struct Registered(Arc<Shared>, u64);
+struct Registered(Arc<Roster>, u64);
 
 impl Drop for Registered {
     fn drop(&mut self) {

@@ -3,21 +3,13 @@
 //! TLS always offers a list of records, and `writev` goes through the file system's layer on its
 //! way to the socket. A reply is nearly always one record, which `send` takes directly.
 
-use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
-
-use crate::login::Stream;
-
-/// How often in one stall limit a write that waits looks whether its client has taken anything.
-const LOOKS_PER_LIMIT: u32 = 10;
 
 pub struct Socket(pub TcpStream);
 
@@ -31,44 +23,17 @@ impl Socket {
     }
 
     /// What the kernel still holds for the client, if it will say.
-    fn untaken_bytes(&self) -> Option<libc::c_int> {
+    pub fn untaken_bytes(&self) -> Option<libc::c_int> {
         let mut bytes: libc::c_int = 0;
         // SAFETY: the socket is open, and this request writes one `int`.
         let status = unsafe { libc::ioctl(self.0.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
         (status == 0).then_some(bytes)
     }
-}
 
-/// What a write that waits has seen of its client. If it is dropped, the next goes on from there.
-#[derive(Default)]
-pub struct Stall {
-    untaken: Option<libc::c_int>,
-    idle_looks: u32,
-}
-
-/// Polls `write` until it is done, or the client has taken nothing for `limit`. A wait that long is
-/// no proof of that, since Linux wakes a writer only once a third of its buffer has drained.
-pub async fn unless_stalled<T>(
-    stream: &mut Stream,
-    stall: &mut Stall,
-    limit: Duration,
-    mut write: impl FnMut(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
-) -> io::Result<T> {
-    while stall.idle_looks < LOOKS_PER_LIMIT {
-        let mut write = poll_fn(|task| write(Pin::new(&mut *stream), task));
-        // Nearly all are done at once, and need no timer.
-        let written = match poll_fn(|task| Poll::Ready(Pin::new(&mut write).poll(task))).await {
-            Poll::Ready(written) => Ok(written),
-            Poll::Pending => timeout(limit / LOOKS_PER_LIMIT, write).await,
-        };
-        if let Ok(written) = written {
-            *stall = Stall::default();
-            return written;
-        }
-        let before = std::mem::replace(&mut stall.untaken, stream.get_ref().0.untaken_bytes());
-        stall.idle_looks = if before == stall.untaken { stall.idle_looks + 1 } else { 0 };
+    /// Waits until the client has sent something or has closed its end, and says which.
+    pub async fn is_closed(&self) -> bool {
+        self.0.ready(Interest::READABLE).await.map_or(true, |ready| ready.is_read_closed())
     }
-    Err(io::ErrorKind::TimedOut.into())
 }
 
 impl AsyncRead for Socket {

@@ -1,7 +1,7 @@
 //! A client. It outlives the projections that it talks to, and retries as the manual says.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,11 +11,12 @@ use daybook_session::TransactionStatus;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::{mpsc, oneshot};
 
 use super::Sql;
-use super::connection::{Message, Opening, Response};
 use super::draw::Draw;
+use super::line::{Dropping, Line, Mishaps};
+use super::link::Doors;
+use super::replies::{Response, STALE};
 use super::step::{Role, SCHEMA, Step};
 use crate::check::Checker;
 use crate::check::sql::{Exchange, Ledger, Seen, TryId, Wait, is_transient};
@@ -25,25 +26,18 @@ use crate::world::Surroundings;
 const MOST_TRIES: usize = 6;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Where each projection takes connections.
-pub type Doors = Rc<RefCell<BTreeMap<usize, mpsc::UnboundedSender<Opening>>>>;
-
 pub struct Client {
     pub role: Role,
     pub habits: Sql,
+    /// It gives every value as an argument, and so never sends a script.
+    pub binds_all: bool,
     /// The only projection that it uses, if it has one.
     pub home: Option<usize>,
     pub rng: ChaCha8Rng,
     pub doors: Doors,
     pub checker: Rc<RefCell<Checker>>,
     pub around: Surroundings,
-    pub line: Option<Line>,
-}
-
-/// A client's end of a connection.
-pub struct Line {
-    messages: mpsc::UnboundedSender<Message>,
-    seen: Seen,
+    pub line: Option<(Line, Seen)>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -96,7 +90,7 @@ impl Client {
         for _ in 0..if has_id { MOST_TRIES } else { 1 } {
             // The person names the request in its entry and in its reads' records.
             let greeting = format!(
-                "CLOSE ALL; DEALLOCATE ALL; RESET daybook.request_id; RESET daybook.reason; \
+                "CLOSE ALL; RESET daybook.request_id; RESET daybook.reason; \
                  SET daybook.person = '{request}'"
             );
             while !self.command(&greeting).await {
@@ -104,6 +98,9 @@ impl Client {
             }
             let attempt = self.ledger().begin_try(request);
             ending = self.attempt(attempt, labelled(program, id.as_deref(), attempt)).await;
+            if program.contains(&Step::Prepare) {
+                self.command("DEALLOCATE ALL").await;
+            }
             match &ending {
                 Ending::Closed(next) => id = Some(next.clone()),
                 Ending::TryAgain => {}
@@ -130,9 +127,10 @@ impl Client {
                 is_guarded = step == Step::Savepoint || is_guarded && !ends_savepoint(&step);
             }
             if let Some(error) = response.error {
-                let code = error.code.to_string();
+                let code = error.code;
                 // A repeat would have to go on from the same errors.
-                let may_go_on = !(code.starts_with("40") || has_id && is_transient(&code));
+                let may_go_on =
+                    !(code.starts_with("40") || code == STALE || has_id && is_transient(&code));
                 let is_failed = response.status == Some(TransactionStatus::Failed);
                 let end = rest.iter().position(ends_savepoint).filter(|&end| end > 0);
                 let Some(end) = end.filter(|_| is_guarded && may_go_on && is_failed) else {
@@ -141,11 +139,13 @@ impl Client {
                         self.try_to_go_on(attempt, &code, steps.get(response.answers.len())).await;
                     }
                     let began = self.around.now();
-                    if self.command("ROLLBACK").await {
-                        self.ledger().hear_rollback(attempt, self.wait_since(began));
+                    if self.command("ROLLBACK").await
+                        && let Some((_, seen)) = &self.line
+                    {
+                        self.ledger().hear_rollback(attempt, self.wait_since(began, seen));
                     }
                     return match &*code {
-                        "YD004" => Ending::Closed(error.detail.as_deref().expect("an id").into()),
+                        "YD004" => Ending::Closed(error.detail),
                         code if is_transient(code) => Ending::TryAgain,
                         _ => Ending::Failed,
                     };
@@ -178,61 +178,60 @@ impl Client {
         let soon = millis(&mut self.rng, &[0, 2, 20]);
         let cancel_after =
             self.rng.random_bool(self.habits.cancels).then(|| up_to(&mut self.rng, soon));
+        let drop = self.rng.random_bool(self.habits.drops).then(|| {
+            let later = Dropping::After(up_to(&mut self.rng, soon));
+            pick(&mut self.rng, &[Dropping::AmidRequest, later])
+        });
         self.ledger().send(attempt, steps, cancel_after.is_some());
-        let began = self.around.now();
-        let response = self.send(steps.iter().map(Step::text).collect(), cancel_after).await?;
-        let wait = self.wait_since(began);
-        let mut line = self.line.take().expect("it has just answered");
-        let exchange = Exchange { attempt, response: &response, cancel_after, wait };
-        self.ledger().hear(&exchange, &mut line.seen);
-        self.line = Some(line);
+        let (began, (mut line, mut seen)) = (self.around.now(), self.line.take()?);
+        let templates = Vec::from_iter(steps.iter().map(Step::template));
+        let Some(response) =
+            self.in_time(line.send(&templates, Mishaps { cancel_after, drop })).await
+        else {
+            self.ledger().hang_up(attempt, line.was_cut_off);
+            return None;
+        };
+        let wait = self.wait_since(began, &seen);
+        let is_prepared = line.was_prepared;
+        let exchange = Exchange { attempt, response: &response, cancel_after, wait, is_prepared };
+        self.ledger().hear(&exchange, &mut seen);
+        // A cancel that may still be on its way must not meet the next request.
+        line.finish_cancel().await;
+        self.line = Some((line, seen));
         Some(response)
     }
 
-    fn wait_since(&self, began: Time) -> Wait {
-        let projection = self.line.as_ref().expect("it has just answered").seen.projection;
+    fn wait_since(&self, began: Time, seen: &Seen) -> Wait {
         let (lasted, limit) = (self.around.now().since(began), self.habits.wait_limit);
-        Wait { projection, began, lasted, limit }
+        Wait { projection: seen.projection, began, lasted, limit }
     }
 
     /// Sends what the model need not know of. If that fails, it hangs up.
     async fn command(&mut self, script: &str) -> bool {
-        let response = self.send(script.split(';').map(Into::into).collect(), None).await;
-        self.line.take_if(|_| response.is_none_or(|response| response.error.is_some()));
+        let Some((mut line, seen)) = self.line.take() else { return false };
+        let statements = Vec::from_iter(script.split(';').map(Into::into));
+        let response = self.in_time(line.send(&statements, Mishaps::default())).await;
+        self.line = response.is_some_and(|it| it.error.is_none()).then_some((line, seen));
         self.line.is_some()
     }
 
-    /// `None` if the connection is lost or given up. Its session may still be at work.
-    async fn send(
-        &mut self,
-        texts: Vec<String>,
-        cancel_after: Option<Duration>,
-    ) -> Option<Response> {
-        let (line, (respond, response)) = (self.line.take()?, oneshot::channel());
-        line.messages.send(Message { texts, cancel_after, respond }).ok()?;
+    /// `None` if the client's patience ends first.
+    async fn in_time(&self, response: impl Future<Output = Option<Response>>) -> Option<Response> {
         let give_up = async {
             self.around.sleep(self.habits.patience).await;
             None
         };
-        let response = first(async { response.await.ok() }, give_up).await?;
-        self.line = Some(line);
-        Some(response)
+        first(response, give_up).await
     }
 
     async fn connect(&mut self) {
         self.around.sleep(up_to(&mut self.rng, RECONNECT_PAUSE)).await;
-        let (doors, (sender, messages)) = (self.doors.borrow(), mpsc::unbounded_channel());
+        let doors = self.doors.borrow();
         let usable = doors.iter().filter(|(index, _)| self.home.is_none_or(|home| home == **index));
         let (&projection, door) = usable.choose(&mut self.rng).expect("a projection has started");
-        let prepares = self.rng.random_bool(self.habits.prepares);
-        _ = door.send(Opening {
-            role: self.role,
-            wait_limit: self.habits.wait_limit,
-            prepares,
-            messages,
-        });
-        let seen = Seen { projection, position: None, present: Position::ORIGIN };
-        self.line = Some(Line { messages: sender, seen });
+        let manners = (self.role, &self.habits, self.binds_all);
+        let line = Line::open(door, manners, self.around.clone(), &mut self.rng);
+        self.line = Some((line, Seen { projection, position: None, present: Position::ORIGIN }));
     }
 
     async fn think(&mut self) {

@@ -1,8 +1,11 @@
 //! Runs in which each projection has a real engine, and clients send it SQL.
 
 mod client;
-mod connection;
 mod draw;
+mod driver;
+mod line;
+mod link;
+mod replies;
 mod scripted;
 mod server;
 pub mod step;
@@ -15,9 +18,10 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use client::{Client, Doors, Ending};
-pub use connection::{INVITED, LONG, Lines, NULL, Response};
+use client::{Client, Ending};
 use draw::Theme;
+use link::Doors;
+pub use replies::{INVITED, LONG, Lines, NULL, Response, STALE};
 pub use scripted::ScriptedLine;
 pub use server::{GENESIS, Server, name_of};
 use step::{Query, Role, Step, TABLES, When};
@@ -47,6 +51,10 @@ pub struct Sql {
     cancels: f64,
     /// The share of connections that prepare their statements.
     prepares: f64,
+    /// The share of connections that send their bytes in pieces, and the same that read slowly.
+    dawdles: f64,
+    /// The share of messages during which their connection drops.
+    drops: f64,
     /// Its reads are then answered by a projection that is cut off, and a lost disk leaves a gap.
     pub is_clerk_synced: bool,
     /// In place of the default, which no run fills.
@@ -91,7 +99,9 @@ impl Profile {
             themes,
             ids: pick(rng, &[0.0, 0.3, 0.9]),
             cancels: pick(rng, &[0.0, 0.02, 0.2]),
-            prepares: pick(rng, &[0.0, 0.5]),
+            prepares: pick(rng, &[0.0, 0.5, 0.9, 1.0]),
+            dawdles: pick(rng, &[0.0, 0.0, 0.2, 0.6]),
+            drops: pick(rng, &[0.0, 0.0, 0.01, 0.05]),
             is_clerk_synced: rng.random_ratio(1, 3),
             read_window_bytes: None,
             thought: millis(rng, &[10, 30, 100]),
@@ -120,8 +130,13 @@ impl Profile {
 impl World {
     pub fn serve_sql(&mut self) {
         let habits = self.profile.sql.clone().expect("the run has SQL");
-        let careful =
-            Sql { cancels: 0.0, patience: FINISH, wait_limit: FINISH / 8, ..habits.clone() };
+        let careful = Sql {
+            cancels: 0.0,
+            drops: 0.0,
+            patience: FINISH,
+            wait_limit: FINISH / 8,
+            ..habits.clone()
+        };
         self.add_client(Role::Admin, &careful, async |mut client| client.create_schema().await);
         self.finish_clients("the schema was never made");
         let is_loaded = Rc::new(Cell::new(true));
@@ -168,10 +183,21 @@ impl World {
 
     fn add_client(&mut self, role: Role, habits: &Sql, life: impl AsyncFnOnce(Client) + 'static) {
         let (doors, checker) = (self.clients.doors.clone(), self.checker.clone());
-        let (habits, rng) = (habits.clone(), ChaCha8Rng::from_rng(&mut self.rng));
+        let (habits, mut rng) = (habits.clone(), ChaCha8Rng::from_rng(&mut self.rng));
+        let binds_all = rng.random_bool(habits.prepares * 0.7);
         self.clients.tasks.spawn(|around| async move {
-            life(Client { role, habits, home: None, rng, doors, checker, around, line: None })
-                .await;
+            life(Client {
+                role,
+                habits,
+                binds_all,
+                home: None,
+                rng,
+                doors,
+                checker,
+                around,
+                line: None,
+            })
+            .await;
         });
         self.poll_clients();
     }

@@ -17,7 +17,7 @@ use daybook_store::View;
 use rand::Rng;
 use tokio::sync::mpsc::unbounded_channel;
 
-use super::connection::serve;
+use super::link::answer;
 use super::step::Role;
 use crate::check::sql::Loss;
 use crate::planted::planted_here;
@@ -67,7 +67,7 @@ impl World {
         }
         self.note_losses(index);
         let (node, bug) = (&self.projections[index], planted_here());
-        let ((link, to_witnesses), (door, mut openings)) = (mpsc::channel(), unbounded_channel());
+        let ((link, to_witnesses), (door, mut knocks)) = (mpsc::channel(), unbounded_channel());
         let window = self.profile.sql.as_ref().and_then(|sql| sql.read_window_bytes);
         let options = Options {
             name: name_of(index),
@@ -87,8 +87,8 @@ impl World {
             let listener = engine.clone();
             spawn(engine.clone().housekeep());
             spawn(async move {
-                while let Some(opening) = openings.recv().await {
-                    spawn(serve(listener.clone(), opening));
+                while let Some(knock) = knocks.recv().await {
+                    answer(&listener, knock);
                 }
             });
             engine
@@ -117,7 +117,7 @@ impl World {
     pub fn lose_records(&mut self, index: usize, loss: Loss, may_pass_unnoticed: bool) {
         if let Some(ledger) = &mut self.checker.borrow_mut().sql {
             ledger.reads.gaps.allow(index, loss);
-            ledger.reads.lose_disk(index, may_pass_unnoticed);
+            ledger.reads.lose_disk(index, self.now, may_pass_unnoticed);
         }
     }
 

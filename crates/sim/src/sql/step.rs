@@ -9,6 +9,7 @@ pub type Name = &'static str;
 /// A whole row, in the order of its table's columns.
 pub type Values = [i64; 4];
 
+pub const ARGUMENT: char = '?';
 pub const TABLES: [Name; 2] = ["a", "b"];
 pub const PADDED_KEYS: i64 = 5;
 pub const CAP: i64 = 6;
@@ -183,6 +184,11 @@ impl Step {
     }
 
     pub fn text(&self) -> String {
+        self.template().replace(ARGUMENT, "")
+    }
+
+    /// Its text, with [`ARGUMENT`] before each value that a program would give as an argument.
+    pub fn template(&self) -> String {
         match self {
             Self::Begin => "BEGIN".into(),
             Self::Commit => "COMMIT".into(),
@@ -198,7 +204,9 @@ impl Step {
             Self::WhoLooked(request) => format!(
                 "SELECT count(*) > 0 FROM daybook.reads WHERE person = '{request}' AND kind = 'read'"
             ),
-            Self::LockRow(table, id) => format!("SELECT n FROM {table} WHERE id = {id} FOR UPDATE"),
+            Self::LockRow(table, id) => {
+                format!("SELECT n FROM {table} WHERE id = ?{id} FOR UPDATE")
+            }
             Self::LockTable(table) => format!("LOCK TABLE {table}"),
             Self::Declare { table, query, is_held } => {
                 let hold = if *is_held { "WITH" } else { "WITHOUT" };
@@ -235,8 +243,8 @@ impl Query {
     fn text(self, table: Name, when: When) -> String {
         let clause = match when {
             When::Now => String::new(),
-            When::AsOf(position) => format!(" AS OF POSITION {position}"),
-            When::AtLeast(position) => format!(" AT LEAST POSITION {position}"),
+            When::AsOf(position) => format!(" AS OF POSITION ?{position}"),
+            When::AtLeast(position) => format!(" AT LEAST POSITION ?{position}"),
         };
         match self {
             Self::All => format!("SELECT * FROM {table}{clause} ORDER BY id"),
@@ -244,10 +252,10 @@ impl Query {
                 "SELECT id, n, repeat('.', 270000 + n) FROM {table}{clause} WHERE id < {PADDED_KEYS} ORDER BY id"
             ),
             Self::Row(id) => {
-                format!("SELECT n, x, y, _position FROM {table}{clause} WHERE id = {id}")
+                format!("SELECT n, x, y, _position FROM {table}{clause} WHERE id = ?{id}")
             }
             Self::Matching(n) => {
-                format!("SELECT id FROM {table}{clause} WHERE n = {n} ORDER BY id")
+                format!("SELECT id FROM {table}{clause} WHERE n = ?{n} ORDER BY id")
             }
             Self::Sum => format!("SELECT count(*), coalesce(sum(n), 0) FROM {table}{clause}"),
             Self::Join => format!(
@@ -257,7 +265,7 @@ impl Query {
             Self::History { start, n } => format!(
                 "SELECT id, n, _position, _op FROM history('{table}', {start}){clause}{} \
                  ORDER BY id, _position",
-                n.map(|n| format!(" WHERE n = {n}")).unwrap_or_default()
+                n.map(|n| format!(" WHERE n = ?{n}")).unwrap_or_default()
             ),
             Self::Diff(from, to) => {
                 format!("SELECT id, n, _op FROM diff('{table}', {from}, {to}){clause}")
@@ -274,30 +282,30 @@ impl Write {
     fn text(self, table: Name) -> String {
         match self {
             Self::Insert([id, n, third, fourth]) => {
-                format!("INSERT INTO {table} VALUES ({id}, {n}, {third}, {fourth})")
+                format!("INSERT INTO {table} VALUES (?{id}, ?{n}, ?{third}, ?{fourth})")
             }
             Self::Upsert { id, n } => format!(
-                "INSERT INTO {table} (id, n) VALUES ({id}, {n}) \
+                "INSERT INTO {table} (id, n) VALUES (?{id}, ?{n}) \
                  ON CONFLICT (id) DO UPDATE SET n = {table}.n + excluded.n"
             ),
             Self::InsertMissing(id) => format!(
-                "INSERT INTO {table} (id, n) VALUES ({id}, 1), ({}, 1) ON CONFLICT (id) DO NOTHING",
+                "INSERT INTO {table} (id, n) VALUES (?{id}, 1), (?{}, 1) ON CONFLICT (id) DO NOTHING",
                 id + 1
             ),
             Self::Add { id, amount, returns } => {
                 let returning = if returns { " RETURNING n" } else { "" };
-                format!("UPDATE {table} SET n = n + {amount} WHERE id = {id}{returning}")
+                format!("UPDATE {table} SET n = n + ?{amount} WHERE id = ?{id}{returning}")
             }
-            Self::SetX { id, x } => format!("UPDATE {table} SET x = {x} WHERE id = {id}"),
-            Self::RaiseMatching(n) => format!("UPDATE {table} SET n = n + 1 WHERE n = {n}"),
+            Self::SetX { id, x } => format!("UPDATE {table} SET x = ?{x} WHERE id = ?{id}"),
+            Self::RaiseMatching(n) => format!("UPDATE {table} SET n = n + 1 WHERE n = ?{n}"),
             Self::ChangeKey { from, to } => {
-                format!("UPDATE {table} SET id = {to} WHERE id = {from}")
+                format!("UPDATE {table} SET id = ?{to} WHERE id = ?{from}")
             }
             Self::Summarize(id) => format!(
-                "UPDATE {table} SET y = (SELECT coalesce(sum(n), 0) FROM {}) WHERE id = {id}",
+                "UPDATE {table} SET y = (SELECT coalesce(sum(n), 0) FROM {}) WHERE id = ?{id}",
                 other(table)
             ),
-            Self::Delete(id) => format!("DELETE FROM {table} WHERE id = {id}"),
+            Self::Delete(id) => format!("DELETE FROM {table} WHERE id = ?{id}"),
             Self::AddBallast => format!(
                 "INSERT INTO {table} (id, n) SELECT g, g - {0} FROM generate_series({0}, {1}) g \
                  ON CONFLICT (id) DO NOTHING",

@@ -1,6 +1,6 @@
 //! The clients' requests inside one projection process: futures, polled in a fixed order.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::rc::Rc;
@@ -29,7 +29,8 @@ pub struct Readings {
 /// What a request can see of its process.
 #[derive(Clone, Default)]
 pub struct Surroundings {
-    pause: Rc<Cell<Option<Duration>>>,
+    /// Those that the task which is being polled has begun.
+    pauses: Rc<RefCell<Vec<Duration>>>,
     readings: Rc<Cell<Readings>>,
 }
 
@@ -38,7 +39,7 @@ impl Surroundings {
     pub async fn pause(&self, duration: Duration) {
         let mut asked = Some(duration);
         let poll = |_: &mut Context<'_>| {
-            self.pause.set(asked);
+            self.pauses.borrow_mut().extend(asked);
             if asked.take().is_some() { Poll::Pending } else { Poll::Ready(()) }
         };
         std::future::poll_fn(poll).await;
@@ -155,7 +156,9 @@ impl Tasks {
             if task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready() {
                 self.running.remove(&number);
             }
-            paused.extend(self.around.pause.take().map(|duration| (number, duration)));
+            paused.extend(
+                self.around.pauses.borrow_mut().drain(..).map(|duration| (number, duration)),
+            );
         }
         paused
     }

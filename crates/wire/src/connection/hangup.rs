@@ -5,13 +5,12 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Duration;
 
+use daybook_runtime::sleep;
 use daybook_session::Interrupter;
 use daybook_value::{SqlError, SqlState};
-use tokio::io::Interest;
-use tokio::net::TcpStream;
 
 use crate::Fault;
-use crate::login::Stream;
+use crate::stream::Stream;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
@@ -26,7 +25,7 @@ pub fn watch<T>(
     poll_fn(move |task| {
         let polled = work.as_mut().poll(task);
         if polled.is_pending() && session.has_long_work() {
-            let hangup = watcher.get_or_insert_with(|| Box::pin(hangup(&stream.get_ref().0.0)));
+            let hangup = watcher.get_or_insert_with(|| Box::pin(hangup(stream)));
             if let Poll::Ready(()) = hangup.as_mut().poll(task) {
                 watcher = None;
                 session.cancel();
@@ -55,10 +54,10 @@ pub fn terminated() -> Fault {
 }
 
 /// Completes once the client has closed its end. It reads nothing.
-async fn hangup(socket: &TcpStream) {
+async fn hangup(stream: &Stream) {
     loop {
-        tokio::time::sleep(CHECK_EVERY).await;
-        if socket.ready(Interest::READABLE).await.map_or(true, |ready| ready.is_read_closed()) {
+        sleep(CHECK_EVERY).await;
+        if stream.is_closed().await {
             return;
         }
     }

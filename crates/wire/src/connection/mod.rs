@@ -17,11 +17,13 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use daybook_memory::Footprint;
+use daybook_runtime::{first, timeout_unboxed};
 use daybook_session::{
     Call, Fate, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
     UNCHECKED_BYTES,
 };
 use daybook_value::{SqlError, SqlState};
+use futures_util::FutureExt;
 use tokio::io::AsyncWriteExt;
 
 use self::copy::Copying;
@@ -34,9 +36,8 @@ use crate::attendance::Attendee;
 use crate::backend::Severity;
 use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
-use crate::login::Stream;
 use crate::lookahead;
-use crate::socket::Stall;
+use crate::stream::{Stall, Stream};
 
 /// Replies are sent unasked once this much is waiting, unless results are held back.
 const SEND_BYTES: usize = 64 << 10;
@@ -127,7 +128,7 @@ impl Connection {
     /// Call it on each task that is to run the connection.
     pub fn settle_in(&mut self, task: Waker) {
         self.interrupter.set_task(task);
-        self.stream.get_mut().0.join_runtime();
+        self.stream.join_runtime();
     }
 
     /// Adds what nearly each request touches, outside the connection's own value.
@@ -186,11 +187,11 @@ impl Connection {
                                 break;
                             }
                         }
-                        tokio::time::timeout(limit, self.stream.shutdown()).await?
+                        timeout_unboxed(limit, self.stream.shutdown()).await.unwrap_or(Ok(()))
                     };
                     let mut said = Box::pin(said);
                     if unless_terminated(&self.interrupter, &mut said).await.is_none() {
-                        _ = tokio::time::timeout(LAST_WORD, said).await;
+                        _ = timeout_unboxed(LAST_WORD, said).await;
                     }
                     return false;
                 }
@@ -308,10 +309,10 @@ impl Connection {
             }
             self.out.send_within(&mut self.stream, &mut self.stall, limit).await
         };
-        let sent = tokio::select! {
-            biased;
-            sent = unless_terminated(&self.interrupter, sent) => sent,
-            error = overdue => {
+        let sent = unless_terminated(&self.interrupter, sent).map(Ok);
+        let sent = match first(sent, overdue.map(Err)).await {
+            Ok(sent) => sent,
+            Err(error) => {
                 let all = 0..self.out.len_bytes();
                 self.cut_short.append(&mut self.out, all);
                 self.out.truncate(0);
@@ -359,7 +360,7 @@ impl Connection {
                 match &self.mode {
                     Mode::CopyingIn(copying) => Box::pin(copying.copy.in_time(filled)).await,
                     _ if bytes > LARGE_MESSAGE_BYTES => {
-                        let filled = Box::pin(tokio::time::timeout(stall_limit, filled)).await;
+                        let filled = Box::pin(timeout_unboxed(stall_limit, filled)).await;
                         let message = || format!("no more of a message came for {stall_limit:?}");
                         Ok(filled.unwrap_or_else(|_| Err(SqlError::limit(message()))))
                     }
@@ -378,7 +379,7 @@ impl Connection {
             })
             .await;
         };
-        match tokio::time::timeout(limit, filled).await {
+        match timeout_unboxed(limit, filled).await {
             Ok(filled) => filled,
             Err(_) => Err(Fault::Fatal(SqlError::new(
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,

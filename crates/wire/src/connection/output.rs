@@ -11,8 +11,7 @@ use tokio::io::AsyncWrite;
 
 use crate::backend::Messages;
 use crate::frontend::{Format, Formats};
-use crate::login::Stream;
-use crate::socket::{Stall, unless_stalled};
+use crate::stream::{Stall, Stream, unless_stalled};
 
 /// Room for more is given back once a reply is complete.
 const KEPT_PERMITS: usize = 64;

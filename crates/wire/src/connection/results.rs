@@ -119,7 +119,7 @@ impl Connection {
         if self.out.len_bytes() > SEND_BYTES {
             self.send_until(overdue).await?;
             // A fast reader of a long result must not keep the thread from other connections.
-            tokio::task::yield_now().await;
+            daybook_runtime::yield_now().await;
         }
         Ok(())
     }

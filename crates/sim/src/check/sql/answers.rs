@@ -9,13 +9,15 @@ use super::refusals::{is_transient, oldest_named};
 use super::transcript::{Sent, Transcript};
 use super::{Ledger, TryId, Wait};
 use crate::sql::step::{Change, Step, When, Write};
-use crate::sql::{Lines, Response};
+use crate::sql::{Lines, Response, STALE};
 
 pub struct Exchange<'a> {
     pub attempt: TryId,
     pub response: &'a Response,
     pub cancel_after: Option<Duration>,
     pub wait: Wait,
+    /// Each of its statements had been prepared before.
+    pub is_prepared: bool,
 }
 
 /// What one connection has been told.
@@ -32,17 +34,22 @@ impl Ledger {
         let Exchange { attempt, response, .. } = *exchange;
         let Response { answers, error, position, .. } = response;
         let (from, error_text) =
-            (seen.projection + 1, error.as_ref().map(|it| (it.code.to_string(), &it.message)));
+            (seen.projection + 1, error.as_ref().map(|it| (&it.code, &it.message)));
         self.dialogue
             .push(format!("{attempt} <- proj{from} at {position:?} {error_text:?} {answers:?}"));
+        if exchange.is_prepared {
+            let is_whole = self.transcript(attempt).messages == 1;
+            let is_whole = is_whole && self.transcript(attempt).ending().is_some();
+            self.count(if is_whole { "sql-prepared-whole" } else { "sql-prepared-part" });
+        }
         let earlier = seen.position;
         seen.position =
             position.as_ref().map_or(earlier, |text| text.parse().ok().map(Position::new));
         let had_ended = self.has_ended(attempt);
         let checked = self.note_answers(exchange, seen).and_then(|()| match error {
-            Some(error) => self
-                .check_error(&error.code.to_string(), exchange)
-                .map_err(|it| format!("{it}: {error}")),
+            Some(error) => {
+                self.check_error(&error.code, exchange).map_err(|it| format!("{it}: {error:?}"))
+            }
             None => self.check_position(attempt, earlier, seen),
         });
         let checked = checked.and_then(|()| match !had_ended && self.has_ended(attempt) {
@@ -113,6 +120,7 @@ impl Ledger {
             "57014" => "sql-canceled",
             "YD002" => "sql-expired",
             "YD004" => "sql-id-closed",
+            STALE => "sql-stale",
             _ => "sql-other-error",
         });
         let transcript = self.transcript_mut(attempt);

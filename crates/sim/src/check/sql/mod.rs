@@ -169,6 +169,7 @@ impl Ledger {
             sent,
             messages: 0,
             is_canceled: false,
+            is_cut_off: false,
             is_refused: false,
             has_failed: false,
             has_settled_id: false,
@@ -221,7 +222,9 @@ impl Ledger {
             None if request.has_failed || is_given_up || transcript.is_refused => {
                 return Err("its client had been told that it failed".into());
             }
-            None if transcript.ending().is_none() => return Err("it had not asked to".into()),
+            None if transcript.ending().is_none() || transcript.is_cut_off => {
+                return Err("it had not asked to".into());
+            }
             None => {}
         }
         let at = position.previous();

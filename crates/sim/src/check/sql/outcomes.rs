@@ -5,6 +5,7 @@ use daybook_format::Position;
 use super::refusals::{is_modelled, is_transient};
 use super::transcript::Sent;
 use super::{Ledger, Request, TryId, Wait};
+use crate::sql::step::Step;
 
 impl Ledger {
     /// The client will not go on from the error that it has just heard.
@@ -27,6 +28,15 @@ impl Ledger {
             assert!(is_true, "{attempt} got {code}, but try {by} had committed at {position}");
         }
         self.check_id_is_free(attempt);
+    }
+
+    /// The connection has ended with no answer. Without `BEGIN`, only the last byte of a request
+    /// asks for the commit of its writes.
+    pub fn hang_up(&mut self, attempt: TryId, is_amid_request: bool) {
+        self.count(if is_amid_request { "sql-cut-off" } else { "sql-hung-up" });
+        let transcript = self.transcript_mut(attempt);
+        let is_implicit = !transcript.has(|it| !matches!(it, Step::SetLocal(..) | Step::Write(..)));
+        transcript.is_cut_off = is_amid_request && is_implicit;
     }
 
     /// Its `ROLLBACK` has then been answered. That fails an id which the error had only reserved.

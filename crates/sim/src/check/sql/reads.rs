@@ -29,8 +29,17 @@ pub struct Reads {
     /// The last request whose read a barrier must show.
     pub last_reader: Option<usize>,
     pub gaps: Gaps,
+    lost_disks: Vec<LostDisk>,
     /// When a projection's write to a file of records was lost or misdirected.
     pub spoiled_writes: BTreeSet<(usize, Time)>,
+}
+
+/// It is kept for an answer that had left before it, and that a slow client has yet to read.
+struct LostDisk {
+    projection: String,
+    when: Time,
+    /// It needs no gap, or has had one.
+    is_excused: bool,
 }
 
 /// The answers of one kind that one projection has given to one request.
@@ -86,6 +95,8 @@ impl Reads {
                 }
                 if record.kind == Kind::Gap {
                     self.excuse(&projection, |_| true);
+                    let lost = self.lost_disks.iter_mut().filter(|it| it.projection == projection);
+                    lost.for_each(|disk| disk.is_excused = true);
                 } else if let Ok(request) = Actor::decode(record.actor).person.parse() {
                     let series = Series { request, projection, kind };
                     self.logged.entry(series).or_default().push(record.position);
@@ -110,23 +121,34 @@ impl Reads {
         let count = self.answered.entry(series.clone()).or_default();
         *count += 1;
         let streams = self.open_streams.iter().filter(|it| *it.1 == series.projection);
+        let is_since = |it: &&LostDisk| it.projection == series.projection && it.when >= began;
+        let lost = self.lost_disks.iter().filter(is_since).map(|it| it.is_excused).max();
         let keeper = match role {
+            Role::Clerk if self.is_clerk_synced && lost.is_some() => Keeper::LostDisk,
             Role::Clerk if self.is_clerk_synced => Keeper::Disk,
             _ => Keeper::Streams(streams.map(|it| *it.0).collect()),
         };
-        if kind == Kind::Read && keeper != Keeper::Disk {
+        if kind == Kind::Read && matches!(keeper, Keeper::Streams(_)) {
             self.last_reader = Some(request);
         }
         let may_be_unwritten =
             self.spoiled_writes.iter().any(|&(of, when)| of == projection && when >= began);
+        if keeper == Keeper::LostDisk && (lost == Some(true) || may_be_unwritten) {
+            return self.logged.entry(series).or_default().push(None);
+        }
         self.owed.push(Owed { series, count: *count, at, keeper, may_be_unwritten });
         self.check();
     }
 
     /// What this projection has kept so far may never be read again. A copy of its own folder that
     /// is only seconds old passes for that, and so leaves no gap. Nor need a lost write.
-    pub fn lose_disk(&mut self, projection: usize, may_pass_unnoticed: bool) {
+    pub fn lose_disk(&mut self, projection: usize, when: Time, may_pass_unnoticed: bool) {
         let name = name_of(projection);
+        self.lost_disks.push(LostDisk {
+            projection: name.clone(),
+            when,
+            is_excused: may_pass_unnoticed,
+        });
         let is_lost = |it: &&mut Owed| it.keeper == Keeper::Disk && it.series.projection == name;
         self.owed.iter_mut().filter(is_lost).for_each(|owed| owed.keeper = Keeper::LostDisk);
         self.excuse(&name, |owed| may_pass_unnoticed || owed.may_be_unwritten);

@@ -4,6 +4,7 @@ use daybook_format::Position;
 
 use super::transcript::{Sent, Transcript};
 use super::{Ledger, TryId, Wait};
+use crate::sql::STALE;
 use crate::sql::step::{Name, Query, Step, When, Write};
 
 /// Whether the tables alone decide that a statement gets it.
@@ -13,7 +14,7 @@ pub fn is_modelled(code: &str) -> bool {
 
 /// Whether the same request may succeed if it is sent again.
 pub fn is_transient(code: &str) -> bool {
-    ["40", "53", "57", "58", "XX001", "YD003", "YD004"].iter().any(|it| code.starts_with(it))
+    ["40", "53", "57", "58", "XX001", "YD003", "YD004", STALE].iter().any(|it| code.starts_with(it))
 }
 
 /// The oldest position that a statement names.
@@ -85,6 +86,21 @@ impl Ledger {
             // Beside a foreign key, or an index that is being built.
             "0A000" => matches!(step, Step::Write(_, Write::Truncate)),
             "YD004" => has_rival,
+            // Only `*` gives other columns under another schema.
+            STALE => {
+                let has_changed = |name| {
+                    self.is_redefined_since(name, self.first)
+                        || transcript.has(|step| matches!(step, Step::Alter(..)))
+                };
+                let mut steps = transcript.sent.iter().map(|sent| &sent.step);
+                let cursor = steps.find(|step| matches!(step, Step::Declare { .. }));
+                match (step, cursor) {
+                    (Step::Select(name, Query::All, _), _) => has_changed(name),
+                    // Its driver may have described it for another cursor.
+                    (Step::Fetch(_), Some(_)) => true,
+                    _ => false,
+                }
+            }
             "55000" => {
                 matches!(*step, Step::Select(name, Query::Diff(from, _), _) if self.is_redefined_since(name, from))
             }

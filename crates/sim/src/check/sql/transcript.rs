@@ -73,6 +73,8 @@ pub struct Transcript {
     pub cursor_began: Option<Time>,
     /// A cancel has followed its last message, or the start of the `COPY` that this ends.
     pub is_canceled: bool,
+    /// Its connection dropped before it had asked to commit.
+    pub is_cut_off: bool,
     /// Its client has been told that it wrote nothing.
     pub is_refused: bool,
     /// That was by an error which the tables decide, and the client has given up at it.
