@@ -10,8 +10,8 @@
 
 **What failed.** Telling it by its retired log replicas failed `upgraded_heir_loses_old_key`. Telling it by any retired member refused every cluster that had removed one.
 
-**Cost.** That refusal, during an upgrade. Copying the file lifts it, and the old command still works. `upgrades/old_heir_cannot_set_archive` shows it, and is expected to fail.
+**Cost.** That refusal, during an upgrade. Copying the file lifts it, and the old command still works. It [ended](../mixed-clusters-start-at-0.6.0.md) with 0.7.0, whose commands do not connect to 0.5.0.
 
-**Why it stays.** 0.5.0's nodes do not say whether the parent had an archive. A new file could later replace the parent's only key off the site. Writing with the key of backups needs no file, but the parent may have retired that key.
+**Why it stayed.** 0.5.0's nodes do not say whether the parent had an archive. A new file could later replace the parent's only key off the site. Writing with the key of backups needs no file, but the parent may have retired that key.
 
 **Test.** `upgrades/way_back_lacks_archive_key`, which no longer accepts the refusal.

@@ -191,3 +191,15 @@ def test_a_read_of_a_diff_before_the_rise_can_still_be_settled(cluster: Cluster,
     settled_at = cluster.number(readers)
     rise(cluster, new)
     assert cluster.number(readers) == settled_at
+
+
+def test_the_rise_lists_no_refusal_that_was_ruled_out(cluster: Cluster, new: Path) -> None:
+    """Only before version 7 can a refusal with no statement be that of a FETCH which quoted a row."""
+    with pytest.raises(psycopg.DataError):
+        cluster.sql("SET TimeZone = 'nowhere'")
+    refusals = "SELECT count(*) FROM daybook.reads WHERE kind = 'refusal' AND statement IS NULL"
+    until(lambda: cluster.number(refusals) == 1)
+    readers = "SELECT count(*) FROM daybook.readers('rx', '1') WHERE statement IS NULL"
+    assert cluster.number(readers) == 0
+    rise(cluster, new)
+    assert cluster.number(readers) == 0

@@ -54,12 +54,6 @@ pub enum ArchiveError {
     #[error("its file {file} {damage}, and cannot be written again: {cause}")]
     Unmended { file: String, damage: Damage, cause: Box<Self> },
 
-    #[error(
-        "its file {0} is missing or damaged, and 0.4.0 could not restore a mended backup; back up to \
-         a new place, or upgrade every node and run this again"
-    )]
-    PlainLoss(String),
-
     #[error("its file {file} has format version {version}; upgrade Daybook to read it")]
     UnknownVersion { file: String, version: u8 },
 

@@ -13,7 +13,6 @@ const SUMMED_FROM: usize = MARK.len() + 8;
 const CONTENT_FROM: usize = SUMMED_FROM + 1;
 /// Versions 1 and 2, of the releases up to 0.4.0, have no parity and no encryption.
 const VERSION: u8 = 3;
-const PLAIN_VERSION: u8 = 2;
 
 pub const HEAD: &str = "head";
 /// Says how far the checking of old parts has got. An archive is whole without it.
@@ -53,14 +52,6 @@ pub fn encode(kind: Kind, header: &impl Serialize, body: &[Vec<u8>]) -> Bytes {
 pub fn encoded_bytes(header: &impl Serialize, body_bytes: usize) -> usize {
     let header = postcard::to_stdvec(header).expect("a vector takes any value");
     CONTENT_FROM + parity::protected_bytes(size_of::<Kind>() + header.len() + body_bytes)
-}
-
-/// As 0.4.0 would write it.
-pub fn encode_plain(header: &impl Serialize, body: &[u8]) -> Bytes {
-    let bytes = [MARK, &[0; 8], &[PLAIN_VERSION]].concat();
-    let mut bytes = postcard::to_extend(header, bytes).expect("a vector takes any value");
-    bytes.extend_from_slice(body);
-    summed(bytes)
 }
 
 fn envelop(fill: impl FnOnce(&mut Vec<u8>)) -> Bytes {

@@ -21,7 +21,7 @@ pub struct Head {
     pub joined: Position,
     /// The position which that part follows, so that a writer need not list the parts.
     pub last_part: Option<Position>,
-    /// See [`crate::Writer::is_plain`]. Once it is not, it never is again.
+    /// Whether it was read in the format of the releases up to 0.4.0. It is never written so.
     #[serde(skip)]
     pub is_plain: bool,
 }
@@ -44,10 +44,7 @@ impl Head {
     }
 
     fn encode(&self) -> Bytes {
-        match self.is_plain {
-            true => file::encode_plain(&(self.cluster, self.reached), &[]),
-            false => file::encode(Kind::Head, self, &[]),
-        }
+        file::encode(Kind::Head, self, &[])
     }
 
     /// With whether it has decayed.
@@ -124,7 +121,7 @@ impl Head {
                 found => found?,
             };
             old.check_cluster(objects, self.cluster)?;
-            let mut new = Self { is_plain: old.is_plain && self.is_plain, ..old };
+            let mut new = Self { is_plain: false, ..old };
             if self.reached.position > old.reached.position {
                 new.reached = self.reached;
             }
@@ -150,7 +147,6 @@ impl Head {
 pub async fn claim(
     objects: &impl Objects,
     cluster: ClusterId,
-    is_plain: bool,
 ) -> Result<Option<Damage>, ArchiveError> {
     let (head, damage) = match Head::open(objects, cluster).await {
         Err(ArchiveError::Empty(place)) => {
@@ -160,7 +156,7 @@ pub async fn claim(
             {
                 return Err(ArchiveError::Occupied { place, file });
             }
-            objects::store(objects, HEAD, &Head::empty(cluster, is_plain).encode(), |_| Ok(()))
+            objects::store(objects, HEAD, &Head::empty(cluster, false).encode(), |_| Ok(()))
                 .await?;
             Head::open(objects, cluster).await?
         }
@@ -170,8 +166,8 @@ pub async fn claim(
         return Err(ArchiveError::Overwrites(objects.to_string()));
     }
     // An older release must refuse it by its version, before it meets a part that it would misread.
-    if head.is_plain && !is_plain {
-        Head { is_plain, ..head }.raise(objects, false).await?;
+    if head.is_plain {
+        head.raise(objects, false).await?;
     }
     Ok(damage)
 }

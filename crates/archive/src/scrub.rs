@@ -208,9 +208,6 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         end: &mut Option<End>,
     ) -> Result<Position, ArchiveError> {
         let part = match self.writer.load(after).await {
-            Err(error) if error.is_loss() && self.writer.is_plain => {
-                return Err(ArchiveError::PlainLoss(part_name(after)));
-            }
             Err(error @ ArchiveError::Damaged { damage, .. }) if error.is_loss() => {
                 (self.on_loss)(error);
                 let start = match end.take() {
@@ -248,7 +245,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
     ) -> Result<(), ArchiveError> {
         let (writer, name) = (self.writer, part_name(after));
         match writer.load(after).await {
-            Err(ArchiveError::Damaged { damage: Damage::Unreadable, .. }) if !writer.is_plain => {}
+            Err(ArchiveError::Damaged { damage: Damage::Unreadable, .. }) => {}
             Ok(_) | Err(ArchiveError::Damaged { .. } | ArchiveError::Cold(_)) => return Ok(()),
             Err(error) => return Err(error),
         }

@@ -29,9 +29,6 @@ pub struct Header {
     pub(crate) checkpoint: String,
     /// The tree's edge at `after`.
     pub(crate) edge: Frontier,
-    /// The size of this part and all before it, if they are plain. The next plain one states it.
-    #[serde(skip)]
-    pub(crate) plain_bytes: u64,
 }
 
 /// The first fields of every header. The rest may take 40 KiB, since an edge has whole tiles.
@@ -50,22 +47,21 @@ impl Span {
 }
 
 /// The header of versions 1 and 2. One zstd frame of entries follows it.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct PlainHeader {
     cluster: ClusterId,
     before: Tip,
     after: Tip,
-    earlier_bytes: u64,
+    _earlier_bytes: u64,
     checkpoint: String,
     edge: Frontier,
 }
 
 impl PlainHeader {
-    fn of_file(self, bytes: usize) -> Header {
-        let Self { cluster, before, after, earlier_bytes, checkpoint, edge } = self;
+    fn into_header(self) -> Header {
+        let Self { cluster, before, after, checkpoint, edge, .. } = self;
         let (previous, plain_upto) = (None, after.position);
-        let plain_bytes = earlier_bytes.saturating_add(bytes as u64);
-        Header { cluster, before, after, previous, plain_upto, checkpoint, edge, plain_bytes }
+        Header { cluster, before, after, previous, plain_upto, checkpoint, edge }
     }
 }
 
@@ -97,7 +93,7 @@ pub(crate) fn unpack(
 impl Header {
     /// From the first bytes of a part, which have not been checked.
     pub(crate) fn peek(start: &[u8]) -> Option<Self> {
-        let plain = || Some(file::peek_plain::<PlainHeader>(start)?.of_file(start.len()));
+        let plain = || Some(file::peek_plain::<PlainHeader>(start)?.into_header());
         file::peek(start, Kind::Part).map(|it| it.0).or_else(plain)
     }
 
@@ -117,15 +113,6 @@ impl Header {
             keys.lock([&digest.0[..]].into_iter().chain(body.iter().map(|it| &it[..])))?;
         body.iter_mut().enumerate().for_each(|(at, bytes)| cipher.encrypt(at, &digest.0, bytes));
         Some(file::encode(kind, &(self, sections, lock), &body))
-    }
-
-    /// The same as 0.4.0 would write it, after plain parts of `earlier_bytes`.
-    pub(crate) fn encode_plain(&self, blocks: &[Stretch], earlier_bytes: u64) -> Bytes {
-        let Self { cluster, before, after, checkpoint, edge, .. } = self.clone();
-        let entries: Vec<_> = blocks.iter().map(|block| &block.entries.bytes()[..]).collect();
-        let packed = zstd::bulk::compress(&entries.concat(), COMPRESSION_LEVEL);
-        let header = PlainHeader { cluster, before, after, earlier_bytes, checkpoint, edge };
-        file::encode_plain(&header, &packed.expect("there is room"))
     }
 
     /// Every section is bound to it, so nothing in the header can be altered without the key.
@@ -185,7 +172,7 @@ impl Stored {
     ) -> Result<Self, ArchiveError> {
         let (header, index, body) = if file.is_plain() {
             let (header, body) = file.decode::<PlainHeader>(kind)?;
-            (header.of_file(file.bytes.len()), None, body)
+            (header.into_header(), None, body)
         } else {
             let ((header, sections, lock), body) = file.decode(kind)?;
             (header, Some((sections, lock)), body)

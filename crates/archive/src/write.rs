@@ -2,9 +2,7 @@
 
 use bytes::Bytes;
 use daybook_format::protocol::Stretch;
-use daybook_format::{
-    BatchBuilder, ClusterId, ClusterVersion, Entry, Hash, Position, Tip, Write, key,
-};
+use daybook_format::{BatchBuilder, ClusterId, Hash, Position, Tip};
 use daybook_proof::{Entries, EntriesError, Frontier, PublicKeys, Walk};
 
 use crate::file::{File, Kind, part_name};
@@ -52,9 +50,8 @@ pub struct End {
     pub(crate) edge: Frontier,
     /// The position which that part follows.
     last_part: Option<Position>,
-    /// The parts up to here are plain, as those of 0.4.0 are, and have this size in all.
+    /// The parts up to here are plain, as those of 0.4.0 are.
     pub plain_upto: Position,
-    plain_bytes: u64,
 }
 
 impl End {
@@ -67,8 +64,7 @@ impl End {
     /// Takes a part's word for everything before it.
     pub(crate) fn trusting(header: &Header) -> Self {
         let (last_part, plain_upto) = (Some(header.before.position), header.plain_upto);
-        let plain_bytes = header.plain_bytes;
-        Self { tip: header.after, edge: header.edge.clone(), last_part, plain_upto, plain_bytes }
+        Self { tip: header.after, edge: header.edge.clone(), last_part, plain_upto }
     }
 
     /// Moves past the next part, unless it does not follow from here.
@@ -97,13 +93,6 @@ impl Ends {
     }
 }
 
-/// Whether an entry raises the cluster's version past that of the last release with plain parts.
-fn leaves_plain(entry: &[u8]) -> bool {
-    let raises =
-        |it: Write<'_>| it.key == key::VERSION && it.value >= &[ClusterVersion::SIXTH.0][..];
-    Entry::decode(entry).is_ok_and(|entry| entry.body.writes().any(raises))
-}
-
 /// An answer that has already come.
 struct Fetched(Stretch);
 
@@ -120,10 +109,6 @@ pub struct Writer<'a, O, L> {
     pub keys: &'a Keyring,
     /// At most [`PART_BYTES`].
     pub part_bytes: usize,
-    /// Whether to write as 0.4.0 does, with no encryption or parity. That is for a cluster whose
-    /// version has not yet risen, and which may therefore go back to that release. It also
-    /// mends no older part, since each plain one states the size of all before it.
-    pub is_plain: bool,
 }
 
 impl<O: Objects, L: Log> Writer<'_, O, L> {
@@ -207,9 +192,6 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
                 end = found;
                 break;
             }
-        }
-        if self.is_plain && end.tip.position < position {
-            return Err(ArchiveError::PlainLoss(part_name(end.tip.position)));
         }
         self.advance(end, position).await
     }
@@ -316,7 +298,7 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
 
     pub(crate) fn head_at(&self, end: &End, reached: Tip) -> Head {
         let (cluster, joined) = (self.log.cluster(), end.tip.position);
-        Head { cluster, reached, joined, last_part: end.last_part, is_plain: self.is_plain }
+        Head { cluster, reached, joined, last_part: end.last_part, is_plain: false }
     }
 
     /// The part that follows `after`, checked as it would be at a restore.
@@ -404,19 +386,11 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             plain_upto: end.plain_upto,
             checkpoint: self.log.checkpoint(tip.position, edge.root()).await?,
             edge,
-            plain_bytes: 0,
         };
         if !header.is_vouched_for() || header.check_signature(self.log.keys()).is_err() {
             return Err(ArchiveError::Unvouched(tip.position));
         }
-        // The version may have risen a moment ago. 0.4.0 would call that entry forged.
-        let is_plain = self.is_plain
-            && end.plain_upto == end.tip.position
-            && !blocks.iter().flat_map(|block| block.entries.entries().flatten()).any(leaves_plain);
-        let bytes = match is_plain {
-            true => header.encode_plain(&blocks, end.plain_bytes),
-            false => header.encode(kind, &blocks, self.keys).ok_or(ArchiveError::Keyless)?,
-        };
+        let bytes = header.encode(kind, &blocks, self.keys).ok_or(ArchiveError::Keyless)?;
         Ok((header, bytes))
     }
 }

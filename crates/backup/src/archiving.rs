@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use daybook_archive::{KeyId, Keyring, ReadBack, Settings, Unsafe};
 use daybook_cluster::{Home, KeyFile, Membership, Peer};
-use daybook_format::{ClusterVersion, Position};
+use daybook_format::Position;
 use daybook_node::report::{ArchiveState, Report};
 use daybook_node::{Change, Control, ControlError, Survey, wrapped_for};
 use tokio::runtime::Runtime;
@@ -52,15 +52,8 @@ impl Archiving {
         let backups = backup_keys(home, self.operator.first_config())?;
         let (is_saved, own) = (archive_keys(home)?.is_some(), writing_keys(home)?);
         // If 0.5.0 restored this cluster, its parent's key is only in the off-site copy of this
-        // file, which a new one would replace. But 0.5.0 needs the file.
+        // file, which a new one would replace.
         let stays_unsaved = !is_saved && self.may_be_restored()?;
-        let least = if stays_unsaved { ClusterVersion::SEVENTH } else { ClusterVersion::SIXTH };
-        self.ask_in_turn(async |control| {
-            let version = control.cluster_version();
-            let refusal = format!("it is at cluster version {version}; upgrade every node first");
-            (version >= least).then_some(()).ok_or(ControlError::Refused(refusal))
-        })
-        .map_err(BackupError::NotSet)?;
         let (old, commit) = self.settings()?;
         let keep_bytes = old.as_ref().and_then(|old| old.keep_bytes);
         let keys = own.clone().and(backups);

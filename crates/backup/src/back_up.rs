@@ -46,7 +46,7 @@ pub fn back_up(
     mut progress: impl FnMut(&Added),
 ) -> Result<Added, BackupError> {
     let mut scrub = Scrub::new(writer, old_parts);
-    let head_damage = blocking(claim(writer.objects, writer.log.cluster(), writer.is_plain))?;
+    let head_damage = blocking(claim(writer.objects, writer.log.cluster()))?;
     scrub.checked.mended.extend(head_damage.map(|damage| ("head".into(), damage)));
     let (mut end, ends) = blocking(writer.resume())?;
     let (after, goal) = (end.tip.position, writer.log.commit_point()?);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use daybook_archive::{ArchiveError, KeyId, Keyring, Log, blocking};
 use daybook_cluster::{Config, Home, KeyFile, Membership, Peer};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
-use daybook_format::{ClusterId, ClusterVersion, Hash, Header, Kind, Position};
+use daybook_format::{ClusterId, Hash, Header, Kind, Position};
 use daybook_node::{Control, ControlError, Survey};
 use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
 use futures_util::StreamExt;
@@ -138,17 +138,12 @@ impl LiveLog {
         self.operator.credentials().expires
     }
 
-    /// Whether 0.4.0 can still run the cluster, and so must be able to restore its backup.
-    pub fn may_go_back(&self) -> Result<bool, BackupError> {
-        Ok(self.version()?.is_some_and(|version| version < ClusterVersion::SIXTH))
-    }
-
-    fn version(&self) -> Result<Option<ClusterVersion>, BackupError> {
-        let version = || known_version(&self.replicas.lock());
-        if version().is_none() {
+    /// Returns once a log replica is connected.
+    fn connect(&self) -> Result<(), BackupError> {
+        if self.replicas.lock().iter().all(|it| it.control.is_none()) {
             self.commit_point()?;
         }
-        Ok(version())
+        Ok(())
     }
 
     /// The cluster that the first entry names.
@@ -187,11 +182,8 @@ impl LiveLog {
         Ok(())
     }
 
-    /// Before cluster version 7 there are none, since the release before may have to add to the backup.
     fn named_keys(&self) -> Result<Named, BackupError> {
-        if self.version()? < Some(ClusterVersion::SEVENTH) {
-            return Ok(Named::Surely(None));
-        }
+        self.connect()?;
         let named = self.ask_for_settings()?;
         *self.key_ids.lock() = named.key_ids();
         Ok(named)
@@ -234,9 +226,7 @@ impl LiveLog {
         if path.exists() {
             return Ok(backup_keys(home, self.operator.first_config())?.and(own));
         }
-        if self.may_go_back()? {
-            return Ok(own);
-        }
+        self.connect()?;
         let given = self.replicas.lock().iter_mut().find_map(|replica| {
             let asking = replica.exchange(&self.operator, async |it| it.backup_key().await);
             self.runtime.block_on(asking).ok()?
@@ -325,10 +315,6 @@ impl LiveLog {
     }
 }
 
-fn known_version(replicas: &VecDeque<Replica>) -> Option<ClusterVersion> {
-    replicas.iter().filter_map(|it| Some(it.control.as_ref()?.cluster_version())).max()
-}
-
 fn unreadable(error: BackupError) -> EntriesError {
     EntriesError::Unreadable(error.to_string())
 }
@@ -386,18 +372,16 @@ impl Source for LiveLog {
     }
 
     fn commit_point(&self) -> Result<Position, BackupError> {
-        let mut has_passed_barrier = false;
+        let mut has_reads = false;
         let (mut replicas, deadline) = (self.replicas.lock(), Instant::now() + LEADER_PATIENCE);
         loop {
             let is_last_try = Instant::now() >= deadline;
             let (survey, commit, is_current) =
                 self.runtime.block_on(self.find_commit_point(&mut replicas));
             *self.is_current.lock() = is_current;
-            let has_reads =
-                has_passed_barrier || known_version(&replicas) < Some(ClusterVersion::SIXTH);
             *self.has_reads.lock() = has_reads;
             if is_current && !has_reads && self.runtime.block_on(self.commit_witnessed()) {
-                has_passed_barrier = true;
+                has_reads = true;
                 continue;
             }
             if commit > Position::ORIGIN && ((is_current && has_reads) || is_last_try) {

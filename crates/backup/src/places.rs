@@ -137,7 +137,7 @@ impl Archiving {
             Err(error) => return Err(error.into()),
         }
         let place = Place::create(url)?;
-        blocking(claim(&place, self.operator.cluster(), false))?;
+        blocking(claim(&place, self.operator.cluster()))?;
         Ok(place.full_name()?)
     }
 }

@@ -55,8 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     let (keys, place) = (log.backup_keys()?, Place::create(&args.to)?);
-    let (part_bytes, is_plain) = (PART_BYTES, log.may_go_back()?);
-    let writer = Writer { objects: &place, log: &log, keys: &keys, part_bytes, is_plain };
+    let writer = Writer { objects: &place, log: &log, keys: &keys, part_bytes: PART_BYTES };
     let progress = |Added { tip, goal, .. }: &Added| {
         if tip.position < *goal {
             say!("saved up to position {} of {goal}", tip.position);
@@ -86,9 +85,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(reason) = log.retired_key() {
         remark!("warning: a retired key may open what was added: {reason}");
     }
-    if is_plain {
-        say!("It is not encrypted, so that 0.4.0 can restore it, until every node is upgraded.");
-    } else if plain_upto > Position::ORIGIN {
+    if plain_upto > Position::ORIGIN {
         remark!(
             "warning: positions 1 to {plain_upto} were saved before the upgrade, with no encryption \
              or parity. For both, back up to a new place"

@@ -23,9 +23,9 @@ fn name(first: u64) -> String {
 fn cut_at(log: &MadeLog, ends: impl IntoIterator<Item = u64>) -> Bucket {
     let (objects, keys) = (&Bucket::new(0), &keys());
     let mut work = std::pin::pin!(async {
-        let writer = Writer { objects, log, keys, part_bytes: 1 << 20, is_plain: false };
+        let writer = Writer { objects, log, keys, part_bytes: 1 << 20 };
         let mut end = End::default();
-        claim(objects, CLUSTER, false).await.unwrap();
+        claim(objects, CLUSTER).await.unwrap();
         for goal in ends {
             writer.add(&mut end, Position::new(goal)).await.unwrap();
         }

@@ -97,8 +97,7 @@ impl<'a> Projection<'a> {
 
     async fn upload(&self, rank: usize, all: &[Self]) {
         let World { log, keys, .. } = self.world;
-        let writer =
-            Writer { objects: self, log, keys, part_bytes: self.part_bytes, is_plain: false };
+        let writer = Writer { objects: self, log, keys, part_bytes: self.part_bytes };
         let joins = Joins::default();
         join3(self.step_on(&writer, &joins, (rank, all)), joins.run(&writer), self.keep_turn())
             .await;

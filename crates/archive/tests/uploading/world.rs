@@ -64,7 +64,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64) -> Self {
         let bucket = Bucket::new(seed);
-        blocking(claim(&bucket, CLUSTER, false)).unwrap();
+        blocking(claim(&bucket, CLUSTER)).unwrap();
         Self {
             bucket,
             log: MadeLog::new("a"),
@@ -94,7 +94,7 @@ impl World {
     }
 
     pub fn writer<'a, L>(&'a self, objects: &'a Bucket, log: &'a L) -> Writer<'a, Bucket, L> {
-        Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES, is_plain: false }
+        Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES }
     }
 
     pub fn uploader(&self, rank: u32) -> Process<'_> {

@@ -164,12 +164,7 @@ impl Site {
         progress: impl FnMut(&Added),
     ) -> Result<Added, BackupError> {
         let (objects, keys) = (&self.place(), &Keyring::of_backups(self.seed));
-        back_up(
-            &Writer { objects, log, keys, part_bytes, is_plain: false },
-            now,
-            old_parts,
-            progress,
-        )
+        back_up(&Writer { objects, log, keys, part_bytes }, now, old_parts, progress)
     }
 
     pub fn opened(&self, keys: Keyring) -> Result<Saved, BackupError> {

@@ -171,8 +171,7 @@ impl Signer {
     /// Adds a part, and has the head name it if it is the last.
     fn write(&self, folder: &Path, (end, stretch): &(End, Stretch), last: u64) -> Result<()> {
         let (objects, log, mut end) = (&Place::open(folder)?, &OnePart(self, stretch), end.clone());
-        let writer =
-            Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES, is_plain: false };
+        let writer = Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES };
         blocking(writer.add(&mut end, stretch.after.position))?;
         assert_eq!(end.tip, stretch.after, "the entries must fit in one part");
         if end.tip.position.get() == last {
@@ -248,7 +247,7 @@ pub fn run(Arguments { cluster: home, model, archives, position }: &Arguments) -
     }
     for folder in archives {
         fs::remove_dir_all(folder)?;
-        blocking(claim(&Place::create(folder)?, cluster, false))?;
+        blocking(claim(&Place::create(folder)?, cluster))?;
     }
     let end = thread::scope(|scope| {
         let [(to_archive, parts), (to_store, runs)] = [(); 2].map(|()| mpsc::sync_channel(2));

@@ -254,7 +254,7 @@ impl Worker {
     }
 
     fn writer<'a, L>(&'a self, objects: &'a Place, log: &'a L) -> Writer<'a, Place, L> {
-        Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES, is_plain: false }
+        Writer { objects, log, keys: &self.keys, part_bytes: PART_BYTES }
     }
 
     fn upload(&self, joins: &Sender<Join>, joined: &Receiver<Joined>) {

@@ -134,7 +134,7 @@ impl World {
         let (objects, log, mut end) =
             (&Site::new(0).bucket, &Signing(&fork, signers()), End::default());
         let part_bytes = self.archives().how.part_bytes;
-        let writer = Writer { objects, log, keys: &keys(), part_bytes, is_plain: false };
+        let writer = Writer { objects, log, keys: &keys(), part_bytes };
         while end.tip.position < commit {
             blocking(writer.add(&mut end, commit)).expect("nothing fails there");
         }

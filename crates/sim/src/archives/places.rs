@@ -32,7 +32,7 @@ pub struct Site {
 impl Site {
     pub fn new(seed: u64) -> Self {
         let (bucket, (outage, spell, uploader, upkeep)) = (Bucket::new(seed), Default::default());
-        blocking(claim(&bucket, CLUSTER, false)).expect("it is empty");
+        blocking(claim(&bucket, CLUSTER)).expect("it is empty");
         Self { bucket, outage, spell, uploader, upkeep }
     }
 }
@@ -94,7 +94,7 @@ impl World {
             }
             site.bucket.contents.lock().deliver_one_late();
             let objects = &site.bucket.link(false, true);
-            let writer = Writer { objects, log, keys, part_bytes, is_plain: false };
+            let writer = Writer { objects, log, keys, part_bytes };
             for _ in 0..UPLOADS {
                 if site.uploader.is_due(now, commit) {
                     _ = blocking(site.uploader.step(&writer, now, (commit, 0)));

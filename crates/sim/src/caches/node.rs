@@ -226,7 +226,7 @@ impl World {
         let steps = self.rng.random_range(1..100);
         self.spawn(index, |projection, _| async move {
             let (objects, log, keys) = (&objects, &Signing(&log, signers()), &keys());
-            let writer = Writer { objects, log, keys, part_bytes: 0, is_plain: false };
+            let writer = Writer { objects, log, keys, part_bytes: 0 };
             for _ in 0..steps {
                 let registry = Hastened::new(&projection, &clock, &place.to_string());
                 let Some(registry) = registry.filter(|it| snapshotter.is_due(it.now())) else {
