@@ -200,9 +200,10 @@ pub fn tables_since(reader: &dyn Reader, after: Position) -> Result<Vec<(Positio
 }
 
 /// What `keep` takes from each retained definition of any relation, with the positions that have it.
+/// It is told whether the definition is the relation's first.
 pub fn all_definitions<T>(
     reader: &dyn Reader,
-    keep: impl Fn(&Relation) -> Option<T>,
+    keep: impl Fn(&Relation, bool) -> Option<T>,
 ) -> Result<Vec<(T, Range<Position>)>> {
     let mut records = Records::of_all(reader)?;
     let (mut spans, mut holder) = (Vec::<(T, Range<Position>)>::new(), Vec::new());
@@ -212,7 +213,7 @@ pub fn all_definitions<T>(
         }
         holder.clear();
         if record.op != Op::Delete
-            && let Some(kept) = keep(&decode(record.value)?)
+            && let Some(kept) = keep(&decode(record.value)?, record.op == Op::Insert)
         {
             spans.push((kept, record.position..Position::UNCOMMITTED));
             holder.extend_from_slice(record.key);

@@ -28,3 +28,18 @@ pub fn views_in<'a>(relation: &'a Relation, catalog: &'a Catalog) -> Vec<&'a Vie
     }
     views
 }
+
+/// How many times these tokens may name `daybook.log` or `daybook.changes`. The parser takes a
+/// string for a name in many places.
+pub fn log_mentions(tokens: &[Token]) -> usize {
+    let may_be = |token: &Token, names: &[&str]| match name_in(token) {
+        Some(name) => names.contains(&name.as_str()),
+        None => *token != Token::Mul,
+    };
+    let is_log = |it: &&[Token]| {
+        it[1] == Token::Period
+            && may_be(&it[0], &["daybook"])
+            && may_be(&it[2], &["log", "changes"])
+    };
+    tokens.windows(3).filter(is_log).count()
+}

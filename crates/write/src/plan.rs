@@ -172,6 +172,10 @@ impl Plan {
         matches!(&self.work, Work::Rows(dml) if dml.counts_stored_rows())
     }
 
+    pub fn creates_table_from_query(&self) -> bool {
+        matches!(self.work, Work::TableAs(_))
+    }
+
     /// [`Plan::bound`], and its own table if it needs `SELECT` on that.
     pub fn reads(&self) -> Bound {
         let mut reads = self.bound.clone();

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_catalog::{Action, Relation, all_definitions};
 use daybook_format::{Position, Space};
-use daybook_store::Reader;
+use daybook_store::{Reader, Snapshot};
 use daybook_value::Result;
+
+use crate::words::{log_mentions, tokens};
 
 pub struct Kin {
     /// The table, each that had one of its names before it, and so on. Each counts until the
@@ -14,6 +16,30 @@ pub struct Kin {
     /// Every name that has led to their rows: their own, their views', and those of the tables
     /// whose changes cascade to them.
     pub names: BTreeSet<String>,
+    /// The ids of those tables and views.
+    pub leading: BTreeSet<Space>,
+    /// Every table and view that has a retained definition.
+    pub known: BTreeMap<Space, Known>,
+    /// Before this position, a foreign key that has expired may have cascaded to them.
+    pub parents_known_from: Position,
+    /// The retained names of `tables`.
+    own_names: BTreeSet<String>,
+    /// Before this position, one of `tables` may have had a name that has expired.
+    names_known_from: Position,
+    /// Before this position, `tables` may lack one whose name they took.
+    whole_from: Position,
+}
+
+/// What a relation's retained definitions say.
+pub struct Known {
+    pub is_table: bool,
+    /// The position of the earliest.
+    pub since: Position,
+    /// Whether any is of a view that uses the log or the feed.
+    pub uses_log: bool,
+    /// Whether the earliest is its first.
+    is_whole: bool,
+    names: BTreeSet<String>,
 }
 
 /// What matters here of one definition of a table or a view.
@@ -22,6 +48,8 @@ struct Sketch {
     schema: String,
     name: String,
     is_table: bool,
+    is_first: bool,
+    uses_log: bool,
     /// What a view reads.
     sources: Vec<Space>,
     /// The tables whose changes cascade to a table.
@@ -29,7 +57,7 @@ struct Sketch {
 }
 
 impl Sketch {
-    fn of(relation: &Relation) -> Option<Self> {
+    fn of(relation: &Relation, is_first: bool) -> Option<Self> {
         let acts = |action| matches!(action, Action::Cascade | Action::SetNull);
         let (sources, acting_parents) = match relation {
             Relation::View(view) => (view.sources.iter().map(|it| it.id).collect(), Vec::new()),
@@ -45,6 +73,10 @@ impl Sketch {
             schema: relation.schema().to_owned(),
             name: relation.name().to_owned(),
             is_table: relation.as_table().is_some(),
+            is_first,
+            uses_log: relation
+                .as_view()
+                .is_some_and(|view| tokens(&view.sql).is_none_or(|it| log_mentions(&it) > 0)),
             sources,
             acting_parents,
         })
@@ -52,8 +84,8 @@ impl Sketch {
 }
 
 impl Kin {
-    pub fn of(reader: &dyn Reader, table: Space) -> Result<Self> {
-        let all = all_definitions(reader, Sketch::of)?;
+    pub fn of(snapshot: &Snapshot, table: Space) -> Result<Self> {
+        let all = all_definitions(snapshot, Sketch::of)?;
         let (mut by_id, mut by_name) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (relation, span) in all.iter().filter(|(it, _)| it.is_table) {
             by_id.entry(relation.id).or_default().push((relation, span));
@@ -100,6 +132,54 @@ impl Kin {
                 && tables.get(&relation.id).is_none_or(|&until| span.start < until)
         };
         let names = all.iter().filter(counts).map(|(it, _)| it.name.clone()).collect();
-        Ok(Self { tables, names })
+
+        let mut known = BTreeMap::new();
+        for (relation, span) in &all {
+            let it = known.entry(relation.id).or_insert_with(|| Known {
+                is_table: relation.is_table,
+                since: span.start,
+                uses_log: false,
+                is_whole: relation.is_first,
+                names: BTreeSet::new(),
+            });
+            it.uses_log |= relation.uses_log;
+            it.names.insert(relation.name.clone());
+        }
+        let own = || tables.keys().filter_map(|id| known.get(id));
+        let latest = |relations: &mut dyn Iterator<Item = &Known>| {
+            relations.map(|it| it.since).max().unwrap_or(Position::ORIGIN)
+        };
+        let parents = leading.iter().filter_map(|id| known.get(id)).filter(|it| it.is_table);
+        Ok(Self {
+            parents_known_from: latest(&mut parents.filter(|it| !it.is_whole)),
+            own_names: own().flat_map(|it| &it.names).cloned().collect(),
+            names_known_from: latest(&mut own().filter(|it| !it.is_whole)),
+            whole_from: latest(&mut own().filter(|it| it.since <= snapshot.horizon())),
+            tables,
+            names,
+            leading,
+            known,
+        })
+    }
+
+    /// Whether a relation that was read at a position may belong in `tables`, by definitions that
+    /// have expired. It does not if the statement's `words` call it by a name that it has kept.
+    pub fn may_be_forgotten_kin(&self, id: Space, at: Position, words: &BTreeSet<String>) -> bool {
+        let is_stranger = |it: &Known| {
+            !it.is_table
+                || it.is_whole
+                || it.since <= at
+                || it.names.is_disjoint(&self.own_names) && !it.names.is_disjoint(words)
+        };
+        at < self.whole_from && !self.known.get(&id).is_some_and(is_stranger)
+    }
+
+    /// Whether one of `tables` may have had a name, which has these spellings, at a position or
+    /// later. A feed follows whichever table has its name.
+    pub fn may_have_been_called(&self, spellings: &[&str], since: Position) -> bool {
+        let is_in = |names: &BTreeSet<String>| spellings.iter().any(|it| names.contains(*it));
+        is_in(&self.own_names)
+            || since < self.names_known_from
+            || since < self.whole_from && !self.known.values().any(|it| is_in(&it.names))
     }
 }

@@ -14,23 +14,40 @@ use super::Record;
 
 /// It follows the ids of a statement that was under a policy.
 const GUARDED: &str = ",p";
+/// It follows the ids, before [`GUARDED`], if the statement can show rows of those relations only.
+const CLOSED: &str = ",t";
 /// It and the earliest position come before the ids of a query that read several. Its record has the latest.
 const SEVERAL: char = 'm';
+
+/// What a record says of a statement beside the ids of its relations.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    /// It was under a policy.
+    pub is_guarded: bool,
+    /// It is known to use no system table, such as the log or the feed, even through a view.
+    pub is_closed: bool,
+}
+
+impl Marks {
+    pub fn of(bound: &Bound) -> Self {
+        Self { is_guarded: !bound.guards.is_empty(), is_closed: bound.virtual_tables.is_empty() }
+    }
+}
 
 /// `relations` must have all that the statement reads or writes, those behind its views too.
 pub fn meaning(
     relations: impl Iterator<Item = Space>,
-    is_guarded: bool,
+    Marks { is_guarded, is_closed }: Marks,
     path: Option<&SearchPath>,
 ) -> String {
     let ids = Vec::from_iter(relations.map(|id| id.0.to_string())).join(",");
-    let ids = ids + if is_guarded { GUARDED } else { "" };
+    let ids = ids + if is_closed { CLOSED } else { "" } + if is_guarded { GUARDED } else { "" };
     path.map_or_else(|| format!(";{ids}"), |path| format!(";{ids};{path}"))
 }
 
-pub fn meaning_of_query(bound: &Bound, path: &SearchPath) -> String {
+pub fn meaning_of_query<'a>(bound: &Bound, path: impl Into<Option<&'a SearchPath>>) -> String {
     let relations = bound.relations.iter().map(|used| used.id);
-    let mut text = meaning(relations, !bound.guards.is_empty(), Some(path));
+    let mut text = meaning(relations, Marks::of(bound), path.into());
     if let Some(earliest) = bound.earliest_position {
         text.insert_str(1, &format!("{SEVERAL}{earliest},"));
     }
@@ -49,6 +66,10 @@ impl<'a> Record<'a> {
 
     pub(super) fn relations(&self) -> Option<&'a str> {
         self.part_of_types(1).map(|ids| ids.trim_end_matches(GUARDED))
+    }
+
+    pub(super) fn shows_only_relations(&self) -> bool {
+        self.relations().is_some_and(|ids| ids.ends_with(CLOSED))
     }
 
     pub(super) fn was_under_policy(&self) -> bool {

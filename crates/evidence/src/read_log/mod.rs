@@ -8,6 +8,7 @@ mod blocks;
 mod columns;
 mod corrected;
 mod excerpt;
+mod exclusion;
 mod held;
 mod kin;
 mod meaning;
@@ -34,7 +35,7 @@ use batches::Batches;
 pub(crate) use blocks::BlockAudit;
 pub use blocks::{Round, records_bytes_of_left};
 pub use daybook_format::reads::KEY_BYTES;
-pub use meaning::{meaning, meaning_of_query};
+pub use meaning::{Marks, meaning, meaning_of_query};
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::{Certainty, Sieve};
 pub use refusals::{MAX_REFUSED_BYTES, may_quote_rows};
@@ -92,6 +93,10 @@ pub struct ReadLogNames;
 impl ReadLogNames {
     pub fn has(id: u32) -> bool {
         id == READS || id == READERS
+    }
+
+    pub fn is_readers(id: u32) -> bool {
+        id == READERS
     }
 }
 

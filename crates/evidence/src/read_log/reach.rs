@@ -338,7 +338,7 @@ pub fn has_any_name(tokens: &[Token], names: &BTreeSet<String>) -> bool {
 }
 
 /// The name in the first argument of `history()` or `diff()`.
-fn table_in(literal: &str) -> String {
+pub fn table_in(literal: &str) -> String {
     let name = match tokens(literal).unwrap_or_default().as_slice() {
         [name] | [.., Token::Period, name] => name_in(name),
         _ => None,
@@ -393,7 +393,7 @@ fn operands(
     }
 }
 
-fn operand(expr: &Expr, ty: Type) -> Option<Operand> {
+pub fn operand(expr: &Expr, ty: Type) -> Option<Operand> {
     match expr {
         Expr::Nested(inner) => operand(inner, ty),
         // Any other cast could make one key of another's text.

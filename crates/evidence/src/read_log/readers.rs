@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache, SearchPath, Table};
-use daybook_format::Position;
+use daybook_format::{ClusterVersion, Position};
 use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, Value, mentions_clock};
@@ -12,6 +12,7 @@ use foldhash::HashMap;
 
 use super::blocks::{Filter, Groups, Shape};
 use super::corrected::{corrected_at, fetches_named_at, was_corrected};
+use super::exclusion::Exclusions;
 use super::held::{Held, all};
 use super::kin::Kin;
 use super::meaning::{Names, ids_in};
@@ -21,6 +22,7 @@ use super::reach::{Asked, Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
 use super::settling::can_be_settled;
 use super::{Kind, Record, may_quote_rows};
+use crate::receipt::has_version;
 
 /// Judged statements are forgotten when their texts come to this much.
 const MAX_JUDGED_BYTES: usize = 16 << 20;
@@ -51,6 +53,7 @@ pub struct Sieve<'a> {
     key: Vec<Held>,
     past: Option<Past>,
     kin: Kin,
+    exclusions: Exclusions,
     /// The catalog at the horizon has been in force since here.
     first_known: Position,
     corrected_at: Position,
@@ -63,6 +66,8 @@ pub struct Sieve<'a> {
 /// What can be said of a record without its parameters.
 enum Outline<'a> {
     Settled(Option<Certainty>),
+    /// It is possible, unless its record rules the table out.
+    Doubtful,
     /// What it allows each column of the key, and the rest of its judgment.
     Asks(&'a [Option<Vec<Operand>>], &'a Judged),
 }
@@ -101,6 +106,11 @@ impl<'a> Sieve<'a> {
         edition: Edition,
         (path, args): (&SearchPath, &[Value]),
     ) -> Result<Self> {
+        // Only the rise to version 7 tells which refusals may be those of a `FETCH`.
+        if !has_version(snapshot, ClusterVersion::SEVENTH) {
+            return Err(SqlError::unsupported("readers() at a position before cluster version 7")
+                .with_hint("Ask at the present, with a condition on time or entry."));
+        }
         let given = args[1..].iter().map(Value::as_str).collect::<Option<Vec<_>>>();
         let given = given
             .filter(|_| !args[0].is_null())
@@ -123,6 +133,7 @@ impl<'a> Sieve<'a> {
             snapshot,
             catalogs,
             kin: Kin::of(snapshot, table.id)?,
+            exclusions: Exclusions::default(),
             past: Past::of(snapshot, &table, &key)?,
             table,
             key,
@@ -142,6 +153,7 @@ impl<'a> Sieve<'a> {
         let version = self.prepare(record)?;
         let (allowed, judged) = match self.outline(record, entry, version) {
             Outline::Settled(certainty) => return Ok(certainty),
+            Outline::Doubtful => return Ok(self.unless_ruled_out(record)),
             Outline::Asks(allowed, judged) => (allowed, judged),
         };
         let parameters = record.parameters()?;
@@ -191,6 +203,7 @@ impl<'a> Sieve<'a> {
         let version = self.prepare(like)?;
         let (allowed, judged) = match self.outline(like, filter.first_entry, version) {
             Outline::Settled(certainty) => return Ok(certainty.map_or(0, |_| Groups::MAX)),
+            Outline::Doubtful => return Ok(self.unless_ruled_out(like).map_or(0, |_| Groups::MAX)),
             Outline::Asks(allowed, judged) => (allowed, judged),
         };
         let parts = self.key.iter().zip(allowed);
@@ -203,6 +216,10 @@ impl<'a> Sieve<'a> {
         Ok(by_key.chain(by_test).fold(Groups::MAX, |all, groups| all & groups))
     }
 
+    fn unless_ruled_out(&mut self, record: &Record<'_>) -> Option<Certainty> {
+        (!self.exclusions.rules_out(record, &self.kin)).then_some(Certainty::Possible)
+    }
+
     /// 0.5.0 recorded a repeat just before its request's entry, even if that changed the schema.
     fn may_have_had_own_schema(&mut self, record: &Record<'_>) -> Result<bool> {
         let since_ids = self.corrected_at..self.snapshot.position();
@@ -211,9 +228,9 @@ impl<'a> Sieve<'a> {
             return Ok(false);
         };
         let Some(version) = self.prepare(record)? else { return Ok(false) };
-        Ok(since_ids.start > Position::ORIGIN
-            && self.eras[&version].judged[record.statement][ids_of(record)].may_be_repeat
-            && self.version_at(position.next())? != Some(version))
+        Ok(self.eras[&version].judged[record.statement][ids_of(record)].may_be_repeat
+            && self.version_at(position.next())? != Some(version)
+            && self.unless_ruled_out(record).is_some())
     }
 
     /// Judges a read's statement, and returns its catalog's version, if it has one that is known.
@@ -240,12 +257,11 @@ impl<'a> Sieve<'a> {
                     Reach::Keys(asked) if !record.is_cut() => {
                         return Outline::Asks(&asked.key, judged);
                     }
-                    _ => Some(Certainty::Possible),
+                    _ => return Outline::Doubtful,
                 }
             }
-            // Without the catalog that it was read under, its names could mean anything.
             (Kind::Read | Kind::CommittedRead | Kind::UnexplainedRead, _) => {
-                Some(Certainty::Possible)
+                return Outline::Doubtful;
             }
             (Kind::Gap, _) => Some(Certainty::Gap),
             (Kind::Refusal, _) if may_quote_rows(record.sqlstate) => {
@@ -253,8 +269,10 @@ impl<'a> Sieve<'a> {
                     "" => self.fetches_named_at,
                     _ => self.first_known,
                 };
-                let is_listed = entry < known_from || may_have_shown(record, &self.kin.names);
-                is_listed.then_some(Certainty::Possible)
+                match may_have_shown(record, &self.kin.names) {
+                    false if entry < known_from => return Outline::Doubtful,
+                    is_listed => is_listed.then_some(Certainty::Possible),
+                }
             }
             _ => None,
         })
@@ -262,11 +280,8 @@ impl<'a> Sieve<'a> {
 
     /// Whether running it again, later or as someone else, could clear a reader who was shown the record.
     pub fn would_mislead(&mut self, record: &Record<'_>) -> Result<bool> {
-        // An earlier cluster version keeps the rows that its receipts have.
-        let has_marks = self.corrected_at > Position::ORIGIN;
-        let is_judged = has_marks || !record.time_zone.is_empty();
-        let Some(position) = record.position.filter(|_| is_judged) else { return Ok(false) };
-        if record.kind != if has_marks { Kind::CommittedRead } else { Kind::Read }
+        let Some(position) = record.position else { return Ok(false) };
+        if record.kind != Kind::CommittedRead
             || record.is_cut()
             || record.was_under_policy()
             || record.parameters()?.into_iter().flatten().any(mentions_clock)
@@ -332,8 +347,7 @@ impl<'a> Sieve<'a> {
         let elsewhere = names.recorded.iter().flatten().filter(|_| earliest.is_some());
         let has_expired = earliest.is_some_and(|it| it < self.first_known);
         let has_other_views = elsewhere.clone().any(|&id| catalog.table_by_id(id).is_none());
-        let is_misdated = self.corrected_at > Position::ORIGIN
-            && crosses_positions(sql, names.recorded.is_some(), &self.kin.names);
+        let is_misdated = crosses_positions(sql, names.recorded.is_some(), &self.kin.names);
         let reach = match has_expired
             || is_misdated
             || elsewhere.clone().any(|id| self.kin.tables.contains_key(id))

@@ -3,6 +3,7 @@
 //! What they sign is a C2SP note with one line for each field, so a verifier can say which field
 //! was changed. `docs/formats.md` gives the format.
 
+mod corrections;
 mod host;
 mod policies;
 mod question;
@@ -21,6 +22,7 @@ use sha2::{Digest, Sha256};
 use crate::ReplayError;
 pub use policies::{Policies, Present, Recording};
 pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
+pub(crate) use reproduce::has_version;
 pub use reproduce::{Reproduced, Today};
 
 /// With the answers of 0.4.0. A cluster makes these until its version is 6.
@@ -67,6 +69,18 @@ pub enum ReceiptError {
          that may be why: the changelog lists the answers that have been corrected since"
     )]
     MaybeCorrected(Box<Self>, &'static str),
+
+    #[error(
+        "it is unproven: 0.7.0 corrected the answer to its question, and a replay gives only the \
+         corrected one. Do not rely on it; ask for a new receipt"
+    )]
+    Corrected,
+
+    #[error(
+        "it is unproven: its question is refused since 0.7.0, so nothing can replay it. Do not \
+         rely on it; ask for a new receipt. The refusal is: {0}"
+    )]
+    NowRefused(SqlError),
 
     #[error(transparent)]
     Replay(#[from] ReplayError),

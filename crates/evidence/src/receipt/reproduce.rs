@@ -11,6 +11,7 @@ use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
 use super::ReceiptError::{Refuted, Statement};
+use super::corrections::may_be_corrected;
 use super::policies::Recorded;
 use super::{Column, FIRST_VERSION, Prepared, Present, Receipt, ReceiptError, require};
 use crate::{LogCopy, Replay, ReplayError};
@@ -63,18 +64,24 @@ impl Receipt {
         require(edition.is_corrected() || !has_risen, Refuted("version"))?;
         let proved = self.proved_horizon(log, &view)?;
         let catalog = CatalogCache::default().of(&snapshot)?;
-        if let Some(cause) = false_block {
-            let prepared =
-                self.question().prepare(&snapshot, (&catalog, &self.search_path), edition, None);
-            if prepared.is_ok_and(|it| !it.bound.virtual_tables.is_empty()) {
-                return Err(cause.into());
-            }
+        let prepared =
+            self.question().prepare(&snapshot, (&catalog, &self.search_path), edition, None);
+        let bound = prepared.map(|it| it.bound).ok();
+        if let Some(cause) = false_block
+            && bound.as_ref().is_some_and(|it| !it.virtual_tables.is_empty())
+        {
+            return Err(cause.into());
         }
+        // No earlier release has answered at a position of version 8.
+        let is_corrected_question = !has_version(&later.latest(), ClusterVersion::EIGHTH)
+            && bound.as_ref().is_some_and(may_be_corrected);
         let corrected_in = match () {
             () if !edition.is_corrected() && !is_corrected(&snapshot) => Some("0.4.0"),
             () => (!has_version(&later.latest(), ClusterVersion::SEVENTH)).then_some("0.6.0"),
         };
         let explained = |cause| match (cause, corrected_in) {
+            (Refuted("answer"), _) if is_corrected_question => ReceiptError::Corrected,
+            (Statement(error), _) if is_corrected_question => ReceiptError::NowRefused(error),
             (cause @ (Refuted("answer") | Statement(_)), Some(release)) => {
                 ReceiptError::MaybeCorrected(Box::new(cause), release)
             }
@@ -237,7 +244,7 @@ fn is_corrected(snapshot: &Snapshot) -> bool {
     has_version(snapshot, ClusterVersion::CORRECTED)
 }
 
-fn has_version(snapshot: &Snapshot, least: ClusterVersion) -> bool {
+pub(crate) fn has_version(snapshot: &Snapshot, least: ClusterVersion) -> bool {
     let stored = snapshot.get(key::VERSION).ok().flatten();
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(least)
 }

@@ -1,6 +1,6 @@
 //! A repeat under a request id is given its first try's results. That is another read.
 
-use daybook_evidence::read_log::{may_quote_rows, meaning};
+use daybook_evidence::read_log::{Marks, may_quote_rows, meaning};
 use daybook_format::Space;
 use daybook_format::probe::planted;
 use daybook_store::Snapshot;
@@ -89,7 +89,8 @@ impl Job {
             // A write's record may lack its own table.
             let is_whole = !source.is_write && !changes_schema(repeat);
             let read = repeat.relations().filter(|_| is_whole).map(|all| {
-                meaning(all.iter().map(|it| Space(it.id)), repeat.policies().is_some(), None)
+                let marks = Marks { is_guarded: repeat.policies().is_some(), is_closed: false };
+                meaning(all.iter().map(|it| Space(it.id)), marks, None)
             });
             let has_other_names = self.has_several_positions(source)
                 || has_past_names(source)

@@ -1,7 +1,7 @@
 //! The records of writes. One is a read too, unless its committed versions show all that it learned.
 
 use daybook_catalog::{ReadLogMode, SearchPath};
-use daybook_evidence::read_log::{Kind, may_quote_rows, meaning};
+use daybook_evidence::read_log::{Kind, Marks, may_quote_rows, meaning, meaning_of_query};
 use daybook_format::probe::planted;
 use daybook_format::{Position, Space};
 use daybook_query::Bound;
@@ -31,12 +31,14 @@ fn shows_rows(plan: &Plan) -> bool {
     plan.columns().len() > plan.stamps().len()
 }
 
-/// Empty unless it writes the rows of one table.
+/// Empty unless it writes the rows of one table, which it may create.
 pub fn meaning_of_write(plan: &Plan, path: Option<&SearchPath>) -> String {
+    let target = plan.target().map(|target| target.table.id);
+    if target.is_none() && !plan.creates_table_from_query() {
+        return String::new();
+    }
     let read = plan.bound().relations.iter().map(|used| used.id);
-    plan.target()
-        .map(|target| meaning(read.chain([target.table.id]), !plan.bound().guards.is_empty(), path))
-        .unwrap_or_default()
+    meaning(read.chain(target), Marks::of(plan.bound()), path)
 }
 
 /// Whether an error of a running statement may be about a value, and not about its try or its role.
@@ -116,7 +118,10 @@ impl Job {
         let may_quote = code.starts_with("42") && may_be_of_value(error)
             || !bound.relations.is_empty() && may_be_of_argument(error, bound);
         if may_quote && !may_quote_rows(code) {
-            self.witness_late(Some(at), true);
+            // A policy or a receipt reads other tables than the query's own, and may quote them.
+            let has_others = !(bound.guards.is_empty() && bound.host_calls.is_empty());
+            let meaning = if has_others { String::new() } else { meaning_of_query(bound, None) };
+            self.witness_late_as(Some(at), true, &meaning);
         }
     }
 
@@ -124,7 +129,11 @@ impl Job {
         self.witness_late_as(
             at,
             matched.is_of_own_schema,
-            &meaning([matched.table].into_iter(), false, None),
+            &meaning(
+                [matched.table].into_iter(),
+                Marks { is_guarded: false, is_closed: true },
+                None,
+            ),
         );
     }
 

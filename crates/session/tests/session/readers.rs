@@ -132,6 +132,100 @@ async fn readers_outlast_renames_copies_and_the_horizon() {
     assert_eq!(initials(&mut admin, "patients").await, "ppp");
 }
 
+/// Ann's reads of `stock`, each with the other tables whose rows it can show.
+const OF_STOCK: &[(&str, &[&str])] = &[
+    ("SELECT 1", &[]),
+    ("SELECT 1 / 0", &[]),
+    ("SELECT * FROM pg_class", &[]),
+    ("SELECT * FROM stock WHERE id = 1", &[]),
+    ("SELECT patients FROM stock", &[]),
+    ("SELECT * FROM history('stock')", &[]),
+    ("SELECT * FROM shelf", &[]),
+    ("SELECT * FROM shelf, pg_namespace", &[]),
+    ("SELECT * FROM north.patients", &[]),
+    ("SELECT * FROM daybook.changes(0, 'stock')", &[]),
+    ("CREATE TABLE copied AS SELECT * FROM stock", &[]),
+    ("BEGIN; ALTER TABLE stock ADD a INT; UPDATE stock SET a = 1 RETURNING *; ROLLBACK", &[]),
+    ("BEGIN; ALTER TABLE stock ADD b INT; UPDATE stock SET b = 1 WHERE id = 9; COMMIT", &[]),
+    ("BEGIN; CREATE VIEW v AS SELECT * FROM stock; SELECT * FROM v; ROLLBACK", &[]),
+    ("SELECT * FROM stock, outer_view", &["patients"]),
+    ("SELECT * FROM daybook.changes(0, 'stock', 'public.patients')", &["patients"]),
+    ("SELECT * FROM daybook.changes(0, 'stock'), daybook.changes(0, 'visits') b", &["visits"]),
+    ("CREATE TABLE taken AS SELECT * FROM patients", &["patients"]),
+    ("BEGIN; ALTER TABLE patients RENAME TO x; SELECT * FROM x; ROLLBACK", &["patients"]),
+    ("SELECT * FROM daybook.changes(0, 'stock'), daybook.log", &["patients", "visits"]),
+    ("SELECT * FROM daybook.changes(0, lower('PATIENTS'))", &["patients", "visits"]),
+    ("SELECT * FROM stock, LATERAL daybook.'changes'(0)", &["patients", "visits"]),
+    ("SELECT * FROM whole_feed", &["patients", "visits"]),
+    (
+        "BEGIN; CREATE VIEW n AS SELECT * FROM daybook.log; SELECT * FROM n; ROLLBACK;
+        CREATE TABLE n (id INT)",
+        &["patients", "visits"],
+    ),
+];
+
+/// The persons that ann named in the reads that are listed for a record.
+async fn persons(admin: &mut Session, call: &str) -> String {
+    let from = format!("daybook.readers({call}) WHERE role = 'ann'");
+    let listed = format!("SELECT DISTINCT person::int FROM {from} ORDER BY 1");
+    say(admin, &listed).await.concat()
+}
+
+async fn pass_horizon(admin: &mut Session) {
+    admin.query("CREATE TABLE unrelated (id INT); DROP TABLE unrelated").await.unwrap();
+    let horizon = admin.position().unwrap();
+    admin.query(&format!("CALL daybook.advance_horizon({horizon})")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_read_is_listed_for_the_tables_that_it_used_wherever_the_horizon_is() {
+    let (cluster, mut admin, mut ann) = start().await;
+    let others = "CREATE TABLE stock (id INT PRIMARY KEY, patients INT);
+        INSERT INTO stock VALUES (1, 1); CREATE VIEW shelf AS SELECT id FROM stock;
+        CREATE VIEW whole_feed AS SELECT * FROM daybook.changes(0);
+        CREATE SCHEMA north; CREATE TABLE north.patients (id TEXT PRIMARY KEY)";
+    admin.query(others).await.unwrap();
+    for (person, (sql, _)) in OF_STOCK.iter().enumerate() {
+        ann.query(&format!("SET daybook.person = '{person}'")).await.unwrap();
+        let said = say(&mut ann, sql).await.concat();
+        assert_eq!(said.contains("error "), sql.ends_with("/ 0"), "{sql}: {said}");
+    }
+    cluster.flush().await;
+    for has_horizon in [false, true] {
+        for (table, key) in [("patients", "'17'"), ("visits", "'17', '1'")] {
+            let expected = OF_STOCK.iter().enumerate().filter(|(_, it)| it.1.contains(&table));
+            let expected = String::from_iter(expected.map(|(person, _)| format!("| {person}")));
+            let listed = persons(&mut admin, &format!("'{table}', {key}")).await;
+            assert_eq!(listed, expected, "{table}, with a horizon: {has_horizon}");
+        }
+        pass_horizon(&mut admin).await;
+    }
+}
+
+#[tokio::test]
+async fn the_horizon_hides_no_reader_of_a_table_that_changed_its_name() {
+    const SWAP: &str = "ALTER TABLE patients RENAME TO old;
+        CREATE TABLE patients (id TEXT PRIMARY KEY); INSERT INTO patients SELECT id FROM old";
+    const MOVE: &str = "CREATE SCHEMA past; ALTER TABLE patients SET SCHEMA past;
+        CREATE TABLE patients (id TEXT PRIMARY KEY)";
+    for (change, table) in [(SWAP, "patients"), (SWAP, "old"), (MOVE, "patients")] {
+        let (cluster, mut admin, mut ann) = start().await;
+        ann.query("SET daybook.person = '1'; SELECT * FROM patients").await.unwrap();
+        ann.query("SET daybook.person = '2'; SELECT * FROM everyone").await.unwrap();
+        ann.query("SET daybook.person = '3'; SELECT * FROM visits").await.unwrap();
+        admin.query(change).await.unwrap();
+        ann.query("SET daybook.person = '4'").await.unwrap();
+        let feed = "SELECT * FROM daybook.changes($1, $2)";
+        ann.query_with(feed, &[Some("0"), Some("patients")]).await.unwrap();
+        cluster.flush().await;
+        for has_horizon in [false, true] {
+            let listed = persons(&mut admin, &format!("'{table}', '17'")).await;
+            assert_eq!(listed, "| 1| 2| 4", "{table} after {change}, {has_horizon}");
+            pass_horizon(&mut admin).await;
+        }
+    }
+}
+
 async fn initials(admin: &mut Session, table: &str) -> String {
     let from = format!("daybook.readers('{table}', '17') WHERE role = 'ann'");
     say(admin, &format!("SELECT left(certainty, 1) FROM {from}")).await.concat().replace("| ", "")
