@@ -1,6 +1,7 @@
 //! Roles, and what each may do. Always ask today's catalog, whatever position is read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use daybook_format::Space;
 use daybook_value::{SqlError, SqlState};
@@ -75,9 +76,32 @@ impl Role {
         named.and_then(|name| ReadLogMode::parse(name).ok()).unwrap_or_default()
     }
 
+    pub fn read_rate(&self) -> Option<ReadRate> {
+        ReadRate::parse(self.settings.get(ReadRate::SETTING)?).ok()?
+    }
+
     /// What to check a login against, or `None` if the role cannot log in.
     pub fn verifier(&self, key: &ClusterKey) -> Option<Verifier> {
         key.open(&self.name, self.sealed_verifier.as_deref().filter(|_| self.login)?)
+    }
+}
+
+/// The most reads and refusals that one projection records for a role in a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadRate(pub NonZeroU32);
+
+impl ReadRate {
+    pub const SETTING: &str = "daybook.read_rate";
+
+    /// `None` for 0, which means no cap.
+    pub fn parse(text: &str) -> Result<Option<Self>, SqlError> {
+        let rate = text.parse().map_err(|_| {
+            let name = Self::SETTING;
+            SqlError::invalid_parameter(format!(
+                "{name} must be a whole number of reads a second, or 0 for no cap"
+            ))
+        })?;
+        Ok(NonZeroU32::new(rate).map(Self))
     }
 }
 

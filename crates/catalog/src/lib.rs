@@ -35,7 +35,7 @@ mod types;
 mod upgrade;
 mod view;
 
-pub use access::{Access, Privileges, ReadLogMode, Role, RoleId};
+pub use access::{Access, Privileges, ReadLogMode, ReadRate, Role, RoleId};
 pub use cache::CatalogCache;
 pub use catalog::{Catalog, Relation};
 pub use columns::Grants;

@@ -32,7 +32,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use daybook_catalog::CatalogCache;
+use daybook_catalog::{CatalogCache, ReadRate};
 use daybook_disk::Disk;
 use daybook_evidence::read_log::{Name, Packer, Record};
 use daybook_format::{Actor, ClusterVersion, Timestamp};
@@ -248,6 +248,16 @@ impl ReadLog {
     /// When a role's next answer may leave, if its records have used up its allowance.
     pub fn turn_of(&self, role: &str, allowance: Allowance) -> Option<Instant> {
         self.queue.lock().pace.turn_of(role, allowance)
+    }
+
+    /// Counts one record against a role's rate.
+    pub fn count_read(&self, role: &str, rate: ReadRate) {
+        self.queue.lock().pace.count_read(role, rate);
+    }
+
+    /// When a role's next answer may leave, if its records are ahead of its rate.
+    pub fn turn_to_read(&self, role: &str) -> Option<Instant> {
+        self.queue.lock().pace.turn_to_read(role)
     }
 
     /// Counts an entry against [`Allowance::Ungranted`]. Returns false if that has no room for it.

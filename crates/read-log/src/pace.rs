@@ -3,7 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use daybook_catalog::ReadRate;
 use daybook_runtime::Instant;
+
+/// A role with a [`ReadRate`] may be this far ahead of it.
+const READS_BURST: Duration = Duration::from_secs(1);
 
 /// What a role's records may add to the log, through one projection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,23 +45,49 @@ impl Allowance {
     }
 }
 
-/// For each allowance and role, when its bytes so far will have been paid for.
+/// For each role, when what it has used so far will have been paid for.
 #[derive(Default)]
-pub struct Pace([BTreeMap<String, Instant>; 2]);
+struct Debts(BTreeMap<String, Instant>);
+
+impl Debts {
+    fn add(&mut self, role: &str, cost: Duration) {
+        let now = Instant::now();
+        self.0.retain(|_, paid| *paid > now);
+        *self.0.entry(role.into()).or_insert(now) += cost;
+    }
+
+    /// When the role will be no more than `burst` ahead, unless it is now.
+    fn turn_of(&self, role: &str, burst: Duration) -> Option<Instant> {
+        self.0.get(role)?.checked_sub(burst).filter(|&turn| turn > Instant::now())
+    }
+}
+
+#[derive(Default)]
+pub struct Pace {
+    /// For each allowance.
+    bytes: [Debts; 2],
+    reads: Debts,
+}
 
 impl Pace {
+    pub fn count_read(&mut self, role: &str, ReadRate(rate): ReadRate) {
+        self.reads.add(role, Duration::from_secs(1) / rate.get());
+    }
+
+    pub fn turn_to_read(&self, role: &str) -> Option<Instant> {
+        self.reads.turn_of(role, READS_BURST)
+    }
+
     pub fn charge(&mut self, role: &str, allowance: Allowance, bytes: usize) {
         if let Some(counted @ 1..) = bytes.checked_sub(allowance.free_bytes()) {
-            let (now, roles) = (Instant::now(), &mut self.0[allowance as usize]);
-            roles.retain(|_, paid| *paid > now);
-            *roles.entry(role.into()).or_insert(now) += allowance.time_for(counted);
+            self.bytes[allowance as usize].add(role, allowance.time_for(counted));
         }
     }
 
     /// Charges nothing, and returns false, if that would put the role past its allowance.
     pub fn charge_if_room(&mut self, role: &str, allowance: Allowance, bytes: usize) -> bool {
         let now = Instant::now();
-        let paid = self.0[allowance as usize].get(role).map_or(now, |&paid| now.max(paid));
+        let paid = self.bytes[allowance as usize].0.get(role).map_or(now, |&paid| now.max(paid));
         let has_room = paid + allowance.time_for(bytes) <= now + allowance.burst();
         if has_room {
             self.charge(role, allowance, bytes);
@@ -66,8 +96,7 @@ impl Pace {
     }
 
     pub fn turn_of(&self, role: &str, allowance: Allowance) -> Option<Instant> {
-        let paid = self.0[allowance as usize].get(role)?;
-        paid.checked_sub(allowance.burst()).filter(|&turn| turn > Instant::now())
+        self.bytes[allowance as usize].turn_of(role, allowance.burst())
     }
 }
 
@@ -86,13 +115,15 @@ mod tests {
         assert!(pace.turn_of("many", Usual).unwrap() > Instant::now() + Duration::from_secs(2000));
     }
 
-    /// Expected to fail: S56 in the known issues.
     #[test]
-    #[should_panic = "1.2 GB of lookups were not slowed"]
-    fn open_a_role_cannot_fill_the_log_with_short_records() {
-        let mut pace = Pace::default();
-        (0..10_000_000).for_each(|_| pace.charge("clerk", Usual, 120));
-        assert!(pace.turn_of("clerk", Usual).is_some(), "1.2 GB of lookups were not slowed");
+    fn a_capped_role_waits_for_each_record_beyond_a_seconds_worth() {
+        let (mut pace, rate) = (Pace::default(), ReadRate::parse("10").unwrap().unwrap());
+        (0..10).for_each(|_| pace.count_read("clerk", rate));
+        assert_eq!(pace.turn_to_read("clerk"), None);
+        (0..10_000).for_each(|_| pace.count_read("clerk", rate));
+        let wait = pace.turn_to_read("clerk").unwrap() - Instant::now();
+        assert!((900..=1000).contains(&wait.as_secs()), "{wait:?}");
+        assert_eq!(pace.turn_to_read("nurse"), None);
     }
 
     #[test]

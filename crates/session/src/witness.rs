@@ -331,6 +331,8 @@ impl Job {
         let caller = &*self.caller;
         if caller.read_log_mode(today) != ReadLogMode::Synced
             || caller.check_allowance(today).is_err()
+            // A wrong guess would count against its rate.
+            || caller.allowance.get().1.is_some()
         {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_catalog::{ReadLogMode, SearchPath};
+use daybook_catalog::{ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
 use daybook_value::setting::{boolean, invalid, is_utf8, letters};
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
@@ -85,6 +85,7 @@ pub static KNOWN: &[Known] = &[
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),
     setting("daybook.partial_dump", "off", Rule::Parsed(partial_dump)),
     setting(ReadLogMode::SETTING, "strict", Rule::Fixed),
+    setting(ReadRate::SETTING, "0", Rule::Fixed),
     // The session answers for this one itself.
     setting(POSITION, "", Rule::Fixed),
     reported("application_name", "", Rule::Free),

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{ReadLogMode, SearchPath};
+use daybook_catalog::{ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -149,12 +149,15 @@ impl Settings {
         Ok(())
     }
 
-    /// As [`Settings::set`], with the setting that only `ALTER ROLE` may give.
+    /// As [`Settings::set`], with the settings that only `ALTER ROLE` may give.
     pub fn set_for_role(&mut self, name: &str, value: &str) -> Result<()> {
-        if name != ReadLogMode::SETTING {
-            return self.set(name, value);
+        match name {
+            ReadLogMode::SETTING => _ = ReadLogMode::parse(value)?,
+            ReadRate::SETTING => _ = ReadRate::parse(value)?,
+            _ => return self.set(name, value),
         }
-        ReadLogMode::parse(value).map(|_| self.fix(name, &value.to_ascii_lowercase()))
+        self.fix(name, &value.to_ascii_lowercase());
+        Ok(())
     }
 
     /// Gives a setting the value that it has in `initial`.

@@ -1,7 +1,7 @@
 //! Which allowance a session's records and writes count against, and what happens past it.
 
-use daybook_catalog::{Catalog, Role};
-use daybook_evidence::read_log::Record;
+use daybook_catalog::{Catalog, ReadRate, Role};
+use daybook_evidence::read_log::{Kind, Record};
 use daybook_format::{Label, Position, Space};
 use daybook_lock::Mutex;
 use daybook_projection::Transaction;
@@ -13,13 +13,23 @@ use crate::caller::Caller;
 /// About what an entry takes beside its label and its writes.
 const ENTRY_BYTES: usize = 64;
 
-/// With the version of the catalog that decided it, and the object that earned it.
 #[derive(Default)]
-pub(crate) struct KnownAllowance(Mutex<(Option<Position>, Allowance, Option<Space>)>);
+pub(crate) struct KnownAllowance(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    /// Of the catalog that decided the rest.
+    version: Option<Position>,
+    allowance: Allowance,
+    /// The object that earned the allowance.
+    usable: Option<Space>,
+    rate: Option<ReadRate>,
+}
 
 impl KnownAllowance {
-    pub(super) fn get(&self) -> Allowance {
-        self.0.lock().1
+    pub(super) fn get(&self) -> (Allowance, Option<ReadRate>) {
+        let known = self.0.lock();
+        (known.allowance, known.rate)
     }
 }
 
@@ -56,7 +66,7 @@ impl Caller {
     }
 
     fn allowance_by(&self, today: &Catalog) -> Allowance {
-        let (version, allowance, usable) = &mut *self.allowance.0.lock();
+        let Known { version, allowance, usable, rate } = &mut *self.allowance.0.lock();
         if version.replace(today.version()) != Some(today.version()) {
             let mut may_use_any = || {
                 *usable = today.any_usable(self.role, *usable);
@@ -67,16 +77,21 @@ impl Caller {
                 today.role(self.role).is_some_and(|it| it.superuser || takes_roles(it))
                     || may_use_any();
             *allowance = if is_granted { Allowance::Usual } else { Allowance::Ungranted };
+            *rate = today.role(self.role).and_then(Role::read_rate);
         }
         *allowance
     }
 
-    /// What this record counts against. If it counts at all, the output waits for the role's turn.
+    /// Counts a record against the role's rate, and returns what its bytes count against. If it
+    /// counts at all, the output waits for the role's turn.
     pub(super) fn allowance_for(&self, record: &Record<'_>) -> Allowance {
-        let allowance = self.allowance.get();
+        let (allowance, rate) = self.allowance.get();
+        if let Some(rate) = rate.filter(|_| record.kind != Kind::Login) {
+            self.read_log().count_read(&self.name, rate);
+        }
         let texts = [record.actor, record.statement, record.time_zone, record.types];
         let bytes = record.parameters.len() + texts.map(str::len).iter().sum::<usize>();
-        if bytes >= allowance.free_bytes() {
+        if rate.is_some() || bytes >= allowance.free_bytes() {
             self.unsent.note_counted();
         }
         allowance

@@ -110,9 +110,12 @@ impl Caller {
     }
 
     /// Call before a query or a write. To hold only output back would not slow a client that
-    /// pipelines or cancels. A role with no privileges is refused instead.
+    /// pipelines or cancels. A role with no privileges and no rate is refused instead.
     pub async fn keep_pace(&self) -> Result<()> {
-        if self.allowance.get() == Allowance::Usual { self.wait_for_turn().await } else { Ok(()) }
+        match self.allowance.get() {
+            (Allowance::Ungranted, None) => Ok(()),
+            _ => self.wait_for_turn().await,
+        }
     }
 
     /// Whether a cancel has let it go on before its role's turn.
@@ -121,7 +124,9 @@ impl Caller {
     }
 
     fn turn(&self) -> Option<Instant> {
-        self.read_log().turn_of(&self.name, self.allowance.get())
+        let (read_log, (allowance, rate)) = (self.read_log(), self.allowance.get());
+        let by_rate = rate.and_then(|_| read_log.turn_to_read(&self.name));
+        read_log.turn_of(&self.name, allowance).max(by_rate)
     }
 
     async fn wait_for_turn(&self) -> Result<()> {

@@ -1,6 +1,7 @@
 //! `CREATE`, `ALTER` and `DROP ROLE`, and membership.
 
-use daybook_catalog::{Catalog, Change, Role, RoleId, Verifier, is_portable_password};
+use daybook_catalog::{Catalog, Change, ReadRate, Role, RoleId, Verifier, is_portable_password};
+use daybook_format::ClusterVersion;
 use daybook_query::identifier;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -126,7 +127,7 @@ impl Editor<'_, '_> {
         use ast::{ResetConfig, SetConfigValue};
         self.require_superuser("change a role's settings")?;
         let mut role = self.role(name)?.clone();
-        let recorded = role.read_log_mode();
+        let (recorded, cap) = (role.read_log_mode(), role.read_rate());
         let spelt = |name: &ast::ObjectName| name.to_string().replace('"', "").to_ascii_lowercase();
         match operation {
             Set { config_name, config_value: SetConfigValue::Value(value), in_database: None } => {
@@ -144,6 +145,20 @@ impl Editor<'_, '_> {
         if role.read_log_mode() < recorded && role.id == self.run.login {
             return Err(denied("a role cannot weaken the recording of its own reads")
                 .with_hint("Another superuser can."));
+        }
+        let is_lifted = cap.is_some_and(|cap| role.read_rate().is_none_or(|rate| rate > cap));
+        if is_lifted && role.id == self.run.login {
+            return Err(denied("a role cannot raise or lift its own rate of reads")
+                .with_hint("Another superuser can."));
+        }
+        // 0.6.0 would pass over the setting, and answer at any rate.
+        if role.settings.contains_key(ReadRate::SETTING)
+            && self.cluster_version()? < Some(ClusterVersion::EIGHTH)
+        {
+            let what = format!("{}, before cluster version 8,", ReadRate::SETTING);
+            return Err(
+                SqlError::unsupported(what).with_hint("Finish the upgrade of every member.")
+            );
         }
         self.catalog.put_role(role);
         Ok(())
