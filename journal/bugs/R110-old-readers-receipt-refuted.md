@@ -9,6 +9,10 @@
 **Fix.** Both are narrowed: a misspelt object is no role, and a receipt is `daybook.receipt`.
 
 **Left.** A receipt whose answer those rules do change fails, with the hint at corrections. Nothing replays it by 0.5.0's rules.
-That was weighed and not built. It would keep a second sieve, with each omission of [S49](S49-readers-omits-reader.md), only to confirm an answer that left a reader out. `read_log/receipt_of_omission_refuted` shows it.
+That was weighed and not built. It would keep a second sieve, with each omission of [S49](S49-readers-omits-reader.md), only to confirm an answer that left a reader out.
 
-**Test.** `read_log/old_readers_receipt_refuted`.
+**In 0.7.0** such a receipt is *unproven*: the command fails, and does not call it false. That takes a position before cluster version 8, and a question in `receipt/corrections.rs`.
+A forger gains only the word. Nothing passes, the hashes, position and horizon are checked first, and any other question or later position is still refuted.
+Calling every mismatch before version 8 unproven was simpler, but would have excused every forged receipt of seven years of rows.
+
+**Test.** `read_log/old_readers_receipt_refuted`, and `crates/cli/tests/cluster/old_readers.rs`.

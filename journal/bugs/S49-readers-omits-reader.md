@@ -25,3 +25,27 @@ A record with no ids, just before a change of the schema, is `possible`. The scr
 
 **A `FETCH` that failed under 0.5.0** left a refusal with no statement. From cluster version 7, each earlier one whose error can quote a value is `possible` for every record (`old_fetch_error_hides_reader`).
 The cost is that 0.5.0's bad arguments, which have the same bytes, are listed too. A query of an earlier position keeps its answer, so no receipt changes.
+
+## In 0.7.0
+
+**The last omission is closed by a refusal.** `readers()` at a position before version 7 gets `0A000`. The other way was to list there as at the present, which changes old answers just as much, and needs the position of a rise that the query's own position has not reached.
+
+**Readers of other tables were listed** (found by a tester, a model, in plain use): every read once its catalog had expired, every feed, and every read after a change of schema in its transaction.
+The sieve judged names under a catalog, and used the record's ids only to resolve them. So with no catalog it said `possible`.
+
+The rule is now the other way round, in `read_log/exclusion.rs`: before any read is called `possible`, its ids may rule the table out.
+
+| What could go wrong with bare ids | What guards it |
+|---|---|
+| A view over the log has only its own id, and its text may have expired | New records have the mark `t` if they used no system table. Without it, each id must be a table, or a view whose text of that day is retained |
+| A view that was rolled back leaves its id to the next table | An unmarked read under its own schema counts only tables that were there at its position |
+| The table that was read has since given its name to the one that is asked about, and that has expired | It is cleared only if one of the two has been unchanged since, or the text calls it by a name that it still has |
+| A feed follows a name, so its table may be an earlier holder | Feeds go by the names in their arguments, against all that the table has had since the feed's start |
+| A moved key cascades | An unexplained write counts for its table's children |
+
+**Weighed.** A feed could record each table as it meets it. That is exact, but doubles the records and the waits of every poll. Listing every record without ids for every table was simpler still,
+but would list each refusal, and each read from before version 6, for everyone, even while its catalog is there to judge it by.
+
+**Left.** A refusal has no ids, so one that names any table is `possible` for all once its catalog has expired. So is a feed inside a view, at any age.
+
+**Tests.** `a_read_is_listed_for_the_tables_that_it_used_wherever_the_horizon_is` and its neighbour in `crates/session/tests/session/readers.rs`, and `crates/cli/tests/cluster/old_readers.rs`.

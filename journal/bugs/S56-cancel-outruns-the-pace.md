@@ -19,6 +19,9 @@ Charging the compressed size was weighed. A batch mixes roles, so one's noise wo
 
 **The limit that stays.** Every read must be recorded, and the benchmark's own lookups add megabytes a second. Any rate that lets them through fills a disk in the end, as a role's inserts do.
 A quota would refuse a pharmacy's ordinary reads. Trimming bounds the log's disks.
-`open_a_role_cannot_fill_the_log_with_short_records`, in `crates/read-log`, is expected to fail.
 
-**Tests.** In `read_log/`: `cancel_outruns_the_pace`, `short_reads_fill_log`, `one_grant_still_fills_log` and `paced_session_cannot_be_ended`.
+**A rate for each role,** from 0.7.0, lets the operator choose: `daybook.read_rate`. It uses the same wait as the pace of bytes, so pipelines, cancels and new sessions are already covered.
+It counts records and not bytes, since that is the figure that an operator knows, and the pace of bytes still applies. A rate for the whole cluster would cost each read a message, so it is for each projection.
+A refusal is counted but never held back, since it must be recorded. So a client that cancels every wait still adds refusals without text, at the speed of its round trips.
+
+**Tests.** In `read_log/`: `cancel_outruns_the_pace`, `short_reads_fill_log`, `one_grant_still_fills_log`, `read_rate_caps_a_role` and `paced_session_cannot_be_ended`.

@@ -61,7 +61,8 @@ async fn the_records_of_the_last_release_rule_tables_out_beyond_the_horizon() {
     cluster.sql("proj1", "CREATE TABLE unrelated (id INT)").await;
     let now = column(&cluster, "SELECT position FROM daybook.applied").await.remove(0);
     cluster.sql("proj1", &format!("CALL daybook.advance_horizon({now})")).await;
-    assert_eq!(column(&cluster, ROLES).await, ["follower"]);
+    // The fetcher used this table, and its columns of that day are no longer known.
+    assert_eq!(column(&cluster, ROLES).await, ["fetcher", "follower"]);
 }
 
 #[tokio::test]
