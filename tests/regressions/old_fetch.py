@@ -30,10 +30,8 @@ def make(c: Cluster) -> tuple[int, str, int]:
     return session, said, recorded
 
 
-def check(is_asked_in_past: bool) -> list[str]:
+def check() -> list[str]:
     with Stored("0.5.0", make) as c:
-        session, said, recorded = c.made
-        past = f" AS OF POSITION {recorded}" * is_asked_in_past
-        readers = f"SELECT session FROM daybook.readers('rx', '20001'){past}"
-        got = c.connect().execute(readers.encode()).fetchall()
+        session, said, _ = c.made
+        got = c.connect().execute("SELECT session FROM daybook.readers('rx', '20001')").fetchall()
         return [] if (session,) in got else [f"it was told `{said}`, and is not in readers()"]

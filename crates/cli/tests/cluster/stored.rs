@@ -81,6 +81,9 @@ async fn check_answers(cluster: &Cluster, record: &Path) {
             "admin" => format!("{admin_login}@{place}"),
             _ => format!("postgresql://{role}:{role}@{place}"),
         };
+        // That release's positions are all before cluster version 7.
+        let is_refused = record.ends_with("0.5.0") && sql.contains("daybook.readers(");
+        let expected = if is_refused { "(0A000)" } else { expected };
         let is_cut_listing = sql.starts_with("SELECT * FROM history('prescriptions')");
         let corrected = match is_cut_listing {
             true => with_initial_rows(cluster, expected).await,

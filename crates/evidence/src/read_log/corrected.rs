@@ -7,41 +7,34 @@
 use std::collections::BTreeSet;
 
 use daybook_format::{ClusterVersion, Position, key};
-use daybook_query::Edition;
 use daybook_store::{Reader, Snapshot};
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 
 use super::meaning::Names;
 use crate::words::{name_in, tokens, views_in};
 
-/// A read of any earlier position may have had 0.4.0's answer. Until the version has risen, running
-/// it again gives that too, and this is the origin. The rise may be later than the snapshot.
-pub fn corrected_at(snapshot: &Snapshot, edition: Edition) -> Result<Position> {
-    if !edition.is_corrected() {
-        return Ok(Position::ORIGIN);
-    }
-    let since = reached_at(snapshot, ClusterVersion::SIXTH, key::SIXTH_SINCE)?;
-    Ok(since.unwrap_or(snapshot.position().next()))
+/// A read of any earlier position may have had 0.4.0's answer.
+pub fn corrected_at(snapshot: &Snapshot) -> Result<Position> {
+    reached_at(snapshot, ClusterVersion::SIXTH, key::SIXTH_SINCE)
 }
 
-/// A refusal in an earlier entry may be 0.5.0's of a `FETCH`, which has no statement. Until the
-/// version has risen, this is the origin, so that both releases give one answer.
+/// A refusal in an earlier entry may be 0.5.0's of a `FETCH`, which has no statement.
 pub fn fetches_named_at(snapshot: &Snapshot) -> Result<Position> {
-    let since = reached_at(snapshot, ClusterVersion::SEVENTH, key::SEVENTH_SINCE)?;
-    Ok(since.unwrap_or(Position::ORIGIN))
+    reached_at(snapshot, ClusterVersion::SEVENTH, key::SEVENTH_SINCE)
 }
 
 /// The entry that took the cluster to `version` or beyond. Later rises keep it under the key `since`.
-fn reached_at(
-    snapshot: &Snapshot,
-    version: ClusterVersion,
-    since: &[u8],
-) -> Result<Option<Position>> {
-    if let Some(kept) = snapshot.get(since)? {
-        return Ok(key::horizon_from(&kept.value));
-    }
+/// Before that entry, no record can be told to be older than it, so `readers()` is refused.
+fn reached_at(snapshot: &Snapshot, version: ClusterVersion, since: &[u8]) -> Result<Position> {
     let has_risen = |value: &[u8]| ClusterVersion::decode(value).is_ok_and(|it| it >= version);
-    Ok(snapshot.get(key::VERSION)?.filter(|it| has_risen(&it.value)).map(|it| it.position))
+    let rise = match snapshot.get(since)? {
+        Some(kept) => key::horizon_from(&kept.value),
+        None => snapshot.get(key::VERSION)?.filter(|it| has_risen(&it.value)).map(|it| it.position),
+    };
+    rise.ok_or_else(|| {
+        SqlError::unsupported("readers() at a position before cluster version 7")
+            .with_hint("Ask at the present, with a condition on time or entry.")
+    })
 }
 
 /// Whether the statement, or a view beneath it, has the name of either.

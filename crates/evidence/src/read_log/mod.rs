@@ -146,13 +146,13 @@ impl ReadLogRows<'_> {
     /// As [`daybook_query::Host::rows`].
     pub fn rows(
         &self,
-        edition: Edition,
+        _: Edition,
         id: u32,
         args: &[Value],
         bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
-        let new_sieve = || Sieve::new(self.snapshot, self.catalogs, edition, (self.path, args));
+        let new_sieve = || Sieve::new(self.snapshot, self.catalogs, (self.path, args));
         let mut sieve = (id == READERS).then(new_sieve).transpose()?;
         let bounds = (bounds.of(TIME), bounds.of(POSITION));
         let (mut batches, mut scratch) =

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, CatalogCache, SearchPath, Table};
-use daybook_format::{ClusterVersion, Position};
-use daybook_query::Edition;
+use daybook_format::Position;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError, Value, mentions_clock};
 use foldhash::HashMap;
@@ -22,7 +21,6 @@ use super::reach::{Asked, Operand, Reach, Subject, is_like};
 use super::refusals::may_have_shown;
 use super::settling::can_be_settled;
 use super::{Kind, Record, may_quote_rows};
-use crate::receipt::has_version;
 
 /// Judged statements are forgotten when their texts come to this much.
 const MAX_JUDGED_BYTES: usize = 16 << 20;
@@ -103,14 +101,8 @@ impl<'a> Sieve<'a> {
     pub fn new(
         snapshot: &'a Snapshot,
         catalogs: &'a CatalogCache,
-        edition: Edition,
         (path, args): (&SearchPath, &[Value]),
     ) -> Result<Self> {
-        // Only the rise to version 7 tells which refusals may be those of a `FETCH`.
-        if !has_version(snapshot, ClusterVersion::SEVENTH) {
-            return Err(SqlError::unsupported("readers() at a position before cluster version 7")
-                .with_hint("Ask at the present, with a condition on time or entry."));
-        }
         let given = args[1..].iter().map(Value::as_str).collect::<Option<Vec<_>>>();
         let given = given
             .filter(|_| !args[0].is_null())
@@ -138,7 +130,7 @@ impl<'a> Sieve<'a> {
             table,
             key,
             first_known,
-            corrected_at: corrected_at(snapshot, edition)?,
+            corrected_at: corrected_at(snapshot)?,
             fetches_named_at: fetches_named_at(snapshot)?,
             eras: BTreeMap::new(),
             judged_bytes: 0,

@@ -22,7 +22,6 @@ use sha2::{Digest, Sha256};
 use crate::ReplayError;
 pub use policies::{Policies, Present, Recording};
 pub use question::{Answer, Column, MAX_ANSWER_BYTES, Prepared, Question};
-pub(crate) use reproduce::has_version;
 pub use reproduce::{Reproduced, Today};
 
 /// With the answers of 0.4.0. A cluster makes these until its version is 6.

@@ -244,7 +244,7 @@ fn is_corrected(snapshot: &Snapshot) -> bool {
     has_version(snapshot, ClusterVersion::CORRECTED)
 }
 
-pub(crate) fn has_version(snapshot: &Snapshot, least: ClusterVersion) -> bool {
+fn has_version(snapshot: &Snapshot, least: ClusterVersion) -> bool {
     let stored = snapshot.get(key::VERSION).ok().flatten();
     stored.and_then(|it| ClusterVersion::decode(&it.value).ok()) >= Some(least)
 }

@@ -7,4 +7,4 @@ Expected: the session, as possible. Got: nobody. CONTROL=1 sends the query itsel
 from old_fetch import check
 from rig import run
 
-run(lambda: check(is_asked_in_past=False))
+run(check)

@@ -1,7 +1,8 @@
 """A true receipt that 0.5.0 gave for `readers()` or `daybook.reads` fails its replay (P133).
 
 Steps: on that release, an insert into a table named receipt gets 23505, and `CREATE TABEL` is refused. Take receipts
-of "nobody read rx 7" and of the refusals. Replay them with the new build. Expected: both pass. Got: both are refuted.
+of "nobody read rx 7" and of the refusals. Replay them with the new build. Expected: the second passes, and the first is
+unproven, since its question is now refused. Got: both are refuted.
 CONTROL=1 has other refusals.
 """
 
@@ -46,7 +47,9 @@ def check() -> list[str]:
             done = daybook(
                 "receipt", "verify", c.scratch / str(n), "--keys", keys, "--log", c.dir / "log1"
             )
-            wrong += [f"{sql}: {done.stderr.strip()}"] * bool(done.returncode)
+            is_unproven = done.returncode != 0 and "it is unproven" in done.stderr
+            is_right = is_unproven if "readers" in sql else done.returncode == 0
+            wrong += [f"{sql}: {done.stderr.strip()}"] * (not is_right)
     return wrong
 
 
