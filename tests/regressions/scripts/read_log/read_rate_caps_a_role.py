@@ -31,7 +31,7 @@ LIFTS = [
 
 def check() -> list[str]:
     with Cluster() as c, c.connect() as db:
-        db.execute(f"""CREATE TABLE rx (id int PRIMARY KEY); INSERT INTO rx VALUES (1);
+        db.execute("""CREATE TABLE rx (id int PRIMARY KEY); INSERT INTO rx VALUES (1);
             CREATE ROLE clerk LOGIN PASSWORD 'pw'; GRANT SELECT ON rx TO clerk;
             CREATE ROLE boss LOGIN SUPERUSER PASSWORD 'pw'; ALTER ROLE boss SET daybook.read_rate = 1000""")
         clerks = [c.connect(user="clerk", password="pw") for _ in range(SESSIONS)]
