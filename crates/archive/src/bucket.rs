@@ -50,6 +50,8 @@ pub struct Contents {
     pub listed_names: usize,
     /// See [`Objects::width`].
     pub width: usize,
+    /// See [`Objects::page_names`].
+    pub page_names: usize,
 }
 
 impl Contents {
@@ -119,6 +121,7 @@ impl Bucket {
             unreadable: BTreeSet::new(),
             listed_names: 0,
             width: 1,
+            page_names: 50,
         };
         let contents = Arc::new(Mutex::new(contents));
         Self { contents, waits: false, is_faulty: false, lies: Mutex::default() }
@@ -243,7 +246,7 @@ impl Objects for Bucket {
         after: &str,
         limit: usize,
     ) -> Result<Vec<Listed>, ArchiveError> {
-        self.request(2, |contents, fault| {
+        let listing = self.request(2, |contents, fault| {
             let files =
                 contents.files.iter().filter(|it| it.0.starts_with(prefix) && **it.0 > *after);
             let files = files.filter(|_| fault.is_none() || contents.random.random());
@@ -257,8 +260,15 @@ impl Objects for Bucket {
                 .collect();
             contents.listed_names += listed.len();
             if fault == Some(0) { lost() } else { Ok(listed) }
-        })
-        .await
+        });
+        let listed = listing.await?;
+        // Each page after the first takes time too.
+        for _ in 1..listed.len().div_ceil(self.page_names()) {
+            if self.waits {
+                give_way().await;
+            }
+        }
+        Ok(listed)
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), ArchiveError> {
@@ -276,6 +286,10 @@ impl Objects for Bucket {
     }
 
     async fn pause(&self, _: Duration) {}
+
+    fn page_names(&self) -> usize {
+        self.contents.lock().page_names
+    }
 
     fn width(&self) -> usize {
         self.contents.lock().width

@@ -21,6 +21,8 @@ const PUT_TRIES: usize = 10;
 /// A server may refuse a taken name before it has read a file this large, and hang up. The writer
 /// then sees only a reset, at every try. So it looks first, and while it tries.
 pub(crate) const LARGE_BYTES: usize = 128 << 10;
+/// The most names that S3 gives in one answer.
+pub(crate) const S3_PAGE_NAMES: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub struct Listed {
@@ -68,6 +70,11 @@ pub trait Objects: Display {
         after: &str,
         limit: usize,
     ) -> Result<Vec<Listed>, ArchiveError>;
+
+    /// How many names a listing should ask for at a time, to be answered within a few seconds.
+    fn page_names(&self) -> usize {
+        S3_PAGE_NAMES
+    }
 
     /// Only small parts and snapshots' files are ever deleted. A place may refuse that.
     async fn delete(&self, names: &[String]) -> Result<(), ArchiveError>;

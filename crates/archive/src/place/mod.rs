@@ -244,6 +244,11 @@ impl Objects for Place {
         }
     }
 
+    /// A folder reads all of its names for each page, so its pages are long.
+    fn page_names(&self) -> usize {
+        if self.folder().is_some() { 20_000 } else { crate::objects::S3_PAGE_NAMES }
+    }
+
     fn width(&self) -> usize {
         if self.folder().is_some() { 1 } else { self.width.get() }
     }

@@ -1,16 +1,20 @@
 //! Checking what another projection has published, as the archive gives it back.
 
 use std::collections::BTreeMap;
+use std::mem;
 
 use daybook_format::probe::planted;
 
 use super::manifest::{Listing, Manifest, Piece};
+use super::pages::PieceList;
 use super::register::Named;
 use super::{Rows, Verdict, piece};
-use crate::{ArchiveError, Log, Objects, Writer};
+use crate::{ArchiveError, Keyring, Log, Objects, Writer};
 
 enum Stage<C> {
     Offered,
+    /// The snapshot, its base, and the pieces that the archive has listed so far.
+    Listing(Box<(Manifest, Option<Manifest>)>, PieceList),
     /// The snapshot, its base, and the pieces that are still to be read.
     Reading(Box<(Manifest, Option<Manifest>)>, Vec<Piece>),
     Comparing(C),
@@ -36,6 +40,15 @@ impl<C> Confirming<C> {
     ) -> Result<Option<Verdict>, ArchiveError> {
         match &mut self.stage {
             Stage::Offered => return self.begin(writer).await,
+            Stage::Listing(_, list) => {
+                if list.step(writer.objects).await?
+                    && let Stage::Listing(manifests, list) =
+                        mem::replace(&mut self.stage, Stage::Offered)
+                {
+                    let unread = self.pieces_to_read(&manifests.0, &list, writer.keys);
+                    self.stage = Stage::Reading(manifests, unread);
+                }
+            }
             Stage::Reading(_, unread) if !unread.is_empty() => {
                 let (series, keys) = (self.offer.series, writer.keys);
                 let group = &unread[unread.len().saturating_sub(writer.objects.width())..];
@@ -89,23 +102,25 @@ impl<C> Confirming<C> {
         if !manifest.files.iter().all(is_allowed) {
             return unsound("it lists files that are neither new nor its base's");
         }
-        // An old piece was read when it was new. If it is not listed whole now, it may have been lost.
-        let prefix = self.offer.series.piece_prefix();
-        let listed = writer.objects.list(&prefix, &prefix, usize::MAX).await?;
-        let sizes: BTreeMap<_, _> = listed.into_iter().map(|it| (it.name, it.bytes)).collect();
+        self.stage = Stage::Listing(Box::new((manifest, base)), PieceList::new(self.offer.series));
+        Ok(None)
+    }
+
+    /// An old piece was read when it was new. If it is not listed whole now, it may have been lost.
+    fn pieces_to_read(&self, manifest: &Manifest, list: &PieceList, keys: &Keyring) -> Vec<Piece> {
         let (full, mut unread) = (u64::from(manifest.piece_bytes), Vec::new());
         for file in &manifest.files {
             for (place, piece) in (0..).zip(&file.pieces) {
                 let plain = file.bytes.saturating_sub(place * full).min(full) as usize;
-                let due =
-                    piece::stored_bytes(plain, writer.keys, (manifest.series, piece.generation));
+                let due = piece::stored_bytes(plain, keys, (manifest.series, piece.generation));
                 let is_listed =
-                    sizes.get(&piece.name(manifest.series)).is_some_and(|&it| Some(it) == due)
+                    list.sizes.get(&piece.name(manifest.series)).is_some_and(|&it| Some(it) == due)
                         || planted("old-pieces-assumed");
-                unread.extend((is_new(piece) || !is_listed).then_some(*piece));
+                unread.extend(
+                    (piece.generation == self.offer.generation || !is_listed).then_some(*piece),
+                );
             }
         }
-        self.stage = Stage::Reading(Box::new((manifest, base)), unread);
-        Ok(None)
+        unread
     }
 }

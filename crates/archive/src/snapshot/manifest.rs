@@ -31,6 +31,11 @@ impl Series {
     pub(super) fn piece_prefix(self) -> String {
         format!("{PIECE_PREFIX}{self}-")
     }
+
+    /// What the names of one attempt's pieces start with.
+    pub(super) fn attempt_prefix(self, generation: u64) -> String {
+        format!("{}{generation:020}-", self.piece_prefix())
+    }
 }
 
 impl Named {
@@ -86,7 +91,7 @@ pub struct Piece {
 impl Piece {
     pub fn name(&self, series: Series) -> String {
         let generation = if planted("names-reused") { 0 } else { self.generation };
-        format!("{}{generation:020}-{}", series.piece_prefix(), self.hash)
+        format!("{}{}", series.attempt_prefix(generation), self.hash)
     }
 }
 

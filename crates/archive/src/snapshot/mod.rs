@@ -14,6 +14,7 @@ mod lease;
 mod loan;
 mod manifest;
 mod mounted;
+mod pages;
 mod piece;
 mod publish;
 mod recheck;

@@ -74,9 +74,9 @@ impl<E: Export> Publishing<E> {
     /// Deletes the pieces of an attempt that will never be offered. They may be taking the log's
     /// room, and a sweep waits until the log has been archived.
     pub async fn take_back(&self, objects: &impl Objects) -> Result<(), ArchiveError> {
-        let prefix = self.series.piece_prefix();
-        let listed =
-            objects.list(&prefix, &prefix, usize::MAX).await?.into_iter().map(|it| it.name);
+        let (prefix, own) =
+            (self.series.piece_prefix(), self.series.attempt_prefix(self.attempt.generation));
+        let listed = objects.list(&own, &own, usize::MAX).await?.into_iter().map(|it| it.name);
         let is_own = |name: &String| {
             name.strip_prefix(&prefix).and_then(generation_in_name) == Some(self.attempt.generation)
         };

@@ -99,9 +99,10 @@ impl<R: Rows> Snapshotter<R> {
             Work::Publishing(publishing) => publishing.is_ready(&self.rows),
             Work::Confirming(_) => true,
         };
+        let has_chores = self.recheck.is_some() || self.sweeper.is_listing();
         let gap = match outcome {
             Ok(()) if self.turn.as_ref().is_some_and(is_ready) => Duration::ZERO,
-            Ok(()) if self.turn.is_none() && self.recheck.is_some() => Duration::ZERO,
+            Ok(()) if self.turn.is_none() && has_chores => Duration::ZERO,
             Ok(()) => IDLE_GAP,
             Err(_) => RETRY_GAP,
         };
@@ -128,6 +129,7 @@ impl<R: Rows> Snapshotter<R> {
         // The first in line may not reach the archive. The last publisher has shown that it does.
         let register = &seen.register;
         if register.generation() == 0 || seat.rank > 0 && register.preferred != Some(seat.me) {
+            self.sweeper.stand_down();
             return Ok(());
         }
         self.sweeper.step(writer, registry, &seen).await?;

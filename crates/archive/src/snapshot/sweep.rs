@@ -6,6 +6,7 @@ use std::time::Duration;
 use daybook_format::probe::planted;
 
 use super::manifest::{Manifest, ManifestName, Piece, generation_in_name};
+use super::pages::PieceList;
 use super::register::{Named, Register};
 use super::{Registry, Seen, piece};
 use crate::{ArchiveError, Log, Objects, Writer};
@@ -28,14 +29,62 @@ pub struct Sweeper {
     waiting: Option<(Seen, Duration)>,
     /// When it last swept ahead of the archive.
     hastened_at: Duration,
+    under_way: Option<Sweep>,
     /// Whether the archive is full. If so, a restore does without a second snapshot to go to.
     pub lacks_room: bool,
     /// Why files were last left in place. That costs only room.
     pub undeleted: Option<String>,
 }
 
+/// A sweep whose listing has begun. Any version of the register will do, however old.
+struct Sweep {
+    register: Register,
+    /// Snapshots whose files stay too.
+    spared: Vec<Named>,
+    list: PieceList,
+    /// What [`Sweeper::swept`] becomes at its end, unless it goes ahead of the archive.
+    mark: Option<(Duration, u64)>,
+}
+
+impl Sweep {
+    fn new(register: Register, spared: Vec<Named>, mark: Option<(Duration, u64)>) -> Self {
+        Self { list: PieceList::new(register.series), register, spared, mark }
+    }
+}
+
 impl Sweeper {
+    pub fn is_listing(&self) -> bool {
+        self.under_way.is_some()
+    }
+
+    /// Drops a listing that is under way, since sweeping has passed to another.
+    pub fn stand_down(&mut self) {
+        self.under_way = None;
+    }
+
+    /// Lists at most one page of pieces.
     pub async fn step(
+        &mut self,
+        writer: &Writer<'_, impl Objects, impl Log>,
+        registry: &impl Registry,
+        seen: &Seen,
+    ) -> Result<(), ArchiveError> {
+        if self.under_way.is_none() {
+            self.begin(writer, registry, seen).await?;
+        }
+        let Some(sweep) = &mut self.under_way else { return Ok(()) };
+        if sweep.list.step(writer.objects).await?
+            && let Some(sweep) = self.under_way.take()
+        {
+            let mark = sweep.mark;
+            self.finish(writer, registry, sweep).await?;
+            self.swept = mark.or(self.swept);
+        }
+        Ok(())
+    }
+
+    /// Begins a sweep, if one is due.
+    async fn begin(
         &mut self,
         writer: &Writer<'_, impl Objects, impl Log>,
         registry: &impl Registry,
@@ -72,29 +121,26 @@ impl Sweeper {
                 let count = if self.lacks_room { 1 } else { usize::MAX };
                 let named =
                     Vec::from_iter(versions.iter().flat_map(|it| it.kept().rev().take(count)));
-                self.sweep(writer, registry, newest, &named).await?;
+                self.under_way = Some(Sweep::new(newest.clone(), named, None));
             }
             return Ok(());
         }
-        self.sweep(writer, registry, &seen.register, &[]).await?;
-        self.swept = Some((now, seen.register.endings));
+        let mark = (now, seen.register.endings);
+        self.under_way = Some(Sweep::new(seen.register, Vec::new(), Some(mark)));
         Ok(())
     }
 
-    /// Any version of the register will do, however old. A listing only suggests what to look at.
-    /// The files of `spared` stay too.
-    async fn sweep(
+    /// The listing only suggests what to look at.
+    async fn finish(
         &mut self,
         Writer { objects, keys, .. }: &Writer<'_, impl Objects, impl Log>,
         registry: &impl Registry,
-        register: &Register,
-        spared: &[Named],
+        Sweep { register, spared, list, .. }: Sweep,
     ) -> Result<(), ArchiveError> {
         let (objects, series, prefix) = (*objects, register.series, register.series.piece_prefix());
-        let pieces = objects.list(&prefix, &prefix, usize::MAX).await?;
-        let pieces: BTreeSet<_> = pieces.into_iter().map(|it| it.name).collect();
+        let pieces = list.sizes;
         let (mut needed, mut is_known) = (BTreeSet::new(), true);
-        let mut held = Vec::from_iter(register.held().chain(spared.iter().copied()));
+        let mut held = Vec::from_iter(register.held().chain(spared));
         held.sort_by_key(|it| it.generation);
         held.dedup();
         for named in held {
@@ -105,7 +151,7 @@ impl Sweeper {
                 is_known = false;
                 continue;
             };
-            let is_unlisted = |it: &Piece| is_kept && !pieces.contains(&it.name(series));
+            let is_unlisted = |it: &Piece| is_kept && !pieces.contains_key(&it.name(series));
             for piece in manifest.pieces().filter(is_unlisted) {
                 let read = piece::fetch(objects, &piece.name(series), piece.hash).await;
                 if unless_damaged(read, registry, named).await?.is_none() {
@@ -122,7 +168,7 @@ impl Sweeper {
         let manifests =
             manifests.filter(|it| it.series == series).map(|it| (it.generation, it.file));
         let pieces = pieces
-            .into_iter()
+            .into_keys()
             .filter_map(|name| Some((generation_in_name(name.strip_prefix(&prefix)?)?, name)));
         let is_dead = |(generation, name): &(u64, String)| {
             register.has_ended(*generation) && !needed.contains(name)

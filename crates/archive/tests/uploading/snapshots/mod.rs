@@ -228,6 +228,34 @@ fn a_long_copy_after_a_setback_shows_that_it_goes_on() {
     assert_eq!(states, [(true, false), (false, false), (false, true), (true, true)]);
 }
 
+#[test]
+fn a_listing_that_outlasts_a_turn_costs_no_turn_and_no_whole_copy() {
+    let world = &World::new(0);
+    let site = Site::new(world, &world.log);
+    let mut processes = site.processes();
+    site.take_snapshot(&mut processes);
+    let (first, old) = (site.registry.latest().register, world.names("store/"));
+    // They are of an attempt that has not begun, so no sweep deletes them.
+    let series = old[0].split('-').next().unwrap();
+    let others =
+        (0..500).map(|it| (format!("{series}-{:020}-{it:064x}", 1_000_000), (vec![0].into(), 0)));
+    world.bucket.contents.lock().files.extend(others);
+    world.bucket.contents.lock().page_names = 1;
+    // A sweep is due, and the last publisher is listing when the snapshot is asked for.
+    world.pass(700_000);
+    (0..50).for_each(|_| site.step(&mut processes));
+    let (wanted, began) = (site.registry.request(), world.now.get());
+    let has_come = (0..5000).any(|_| {
+        site.step(&mut processes);
+        site.registry.latest().register.position() >= wanted
+    });
+    let register = site.registry.latest().register;
+    assert!(has_come && register.generation() == first.generation() + 1, "{register:?}");
+    assert!((world.now.get() - began).as_secs() > 90, "the listing was too short to test anything");
+    let newest = &site.confirmed.borrow()[&register.generation()];
+    assert!(old.iter().any(|it| newest.contains(it)), "the store was copied whole");
+}
+
 /// The projections stand still for 40 seconds, at each step of a snapshot that retires another.
 fn stalls() {
     for stall_at in 0..150 {
