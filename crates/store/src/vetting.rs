@@ -3,6 +3,7 @@
 //! Every new file is checked against its name, and its hints against its contents. Then the versions
 //! and stamps are compared one by one. Only the runs that an earlier vetting has passed are spared.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_disk::Disk;
@@ -44,15 +45,68 @@ pub struct Vetting {
     files: Vec<Arc<StoredFile>>,
     check: FileCheck,
     audit: Audit,
-    /// Theirs and its own. `None` once they have ended.
+    /// The parts of history whose comparison has not begun, last first.
+    uncompared: Vec<Part>,
+    /// Theirs and its own, in the part that is being compared.
     versions: Option<[History; 2]>,
-    stamped: Position,
+    /// The positions whose stamps are still to be compared, last first.
+    unstamped: Vec<Window>,
+}
+
+/// The versions in a window.
+struct Part {
+    window: Window,
+    /// Whether the rows that were live at its start belong to it.
+    has_start: bool,
 }
 
 /// Everything that a manifest says about a run.
 fn described(run: &Run) -> Vec<u8> {
     let tables: Vec<_> = run.tables.iter().map(|table| &*table.meta).collect();
     postcard::to_stdvec(&(&run.meta, tables)).expect("a manifest can be encoded")
+}
+
+/// The runs that are not among those that have passed. The output and the inputs of an unfinished
+/// merge are always new, since none of them is whole without the others.
+fn new_runs(layout: &Layout, passed: &Layout) -> Vec<Arc<Run>> {
+    let passed: BTreeSet<_> = passed.runs.iter().map(|run| described(run)).collect();
+    let is_new = |run: &&Arc<Run>| {
+        run.meta.merging.is_some() || !run.meta.from.is_empty() || !passed.contains(&described(run))
+    };
+    layout.runs.iter().filter(is_new).cloned().collect()
+}
+
+fn has_every_position(layout: &Layout) -> bool {
+    let tip = layout.head.tip.position;
+    match joined_spans(&layout.runs)[..] {
+        [] => tip == Position::ORIGIN,
+        [all] => (all.after, all.through) == (Position::ORIGIN, tip),
+        _ => false,
+    }
+}
+
+/// The positions of these runs, in order, with neighbours joined.
+fn joined_spans(runs: &[Arc<Run>]) -> Vec<Window> {
+    let mut windows = Vec::<Window>::new();
+    for span in runs.iter().map(|run| run.meta.span) {
+        let (after, through) = (span.first.previous(), span.last);
+        match windows.last_mut() {
+            Some(last) if after <= last.through => last.through = last.through.max(through),
+            _ => windows.push(Window { after, through }),
+        }
+    }
+    windows
+}
+
+/// Below the horizon either store may have dropped versions, so only the rows that are live at the
+/// horizon can be compared. A change anywhere below it can change any of those.
+fn parts_to_compare(changed: &[Window], horizon: Position) -> Vec<Part> {
+    let (below, above) = changed.split_at(changed.partition_point(|it| it.after < horizon));
+    let start = below.last().map(|last| Part {
+        window: Window { after: horizon, through: last.through.max(horizon) },
+        has_start: true,
+    });
+    start.into_iter().chain(above.iter().map(|&window| Part { window, has_start: false })).collect()
 }
 
 impl Vetting {
@@ -72,37 +126,29 @@ impl Vetting {
         let passed = passed.unwrap_or_default();
         let theirs = Shared::new(folder, options, layout);
         let layout = theirs.layout();
-        let through = tip.position;
         if layout.head != head_at(&own, tip).map_err(Own)? {
             return Err(Differs("position, horizon, time or schema"));
         }
 
-        // An unfinished merge's output shares its span with the runs after it.
-        let is_same = |(new, old): &(&Arc<Run>, &Arc<Run>)| {
-            new.meta.merging.is_none() && described(new) == described(old)
-        };
-        let same = layout.runs.iter().zip(&passed.runs).take_while(is_same).count();
-        let (old, new) = layout.runs.split_at(same);
-        let stamped = old.last().map_or(Position::ORIGIN, |run| run.meta.span.last);
-        // Below the horizon, either may have dropped versions. Only the rows there can be compared.
-        let is_whole = stamped < own.horizon();
-        let window = Window { after: stamped.max(own.horizon()), through };
-        let open = if is_whole { History::with_start } else { History::within };
-        let history = |view: &View| {
-            let head = Head { reads_floor: own.reads_floor(), ..view.head };
-            open(&View { head, ..view.clone() }, &KeyRange::all(), window)
-        };
-        let versions =
-            [history(&theirs.durable_view()).map_err(Theirs)?, history(&own).map_err(Own)?];
+        // Runs that have passed are spared one by one, so none may be left out between them.
+        if !has_every_position(&layout) {
+            return Err(Differs("runs"));
+        }
+        let new = new_runs(&layout, &passed);
+        let mut unstamped = joined_spans(&new);
+        let mut uncompared = parts_to_compare(&unstamped, own.horizon());
+        unstamped.reverse();
+        uncompared.reverse();
 
         let (mut files, passed) = (layout.files(), passed.files());
         files.retain(|id, _| !passed.contains_key(id));
         Ok(Self {
             files: files.into_values().collect(),
             check: FileCheck::default(),
-            audit: Audit::of(new),
-            versions: Some(versions),
-            stamped,
+            audit: Audit::of(&new),
+            uncompared,
+            versions: None,
+            unstamped,
             theirs,
             own,
         })
@@ -111,10 +157,6 @@ impl Vetting {
     /// How many runs it reads side by side, at most.
     pub fn runs(&self) -> usize {
         self.theirs.layout().runs.len()
-    }
-
-    fn tip(&self) -> Tip {
-        self.theirs.layout().head.tip
     }
 
     /// Does a piece of the work. `Idle` means that they have passed. Do not call it after an error.
@@ -136,20 +178,30 @@ impl Vetting {
                     break;
                 }
             }
-        } else if self.stamped < self.tip().position {
-            self.compare_stamps()?;
+        } else if let Some(part) = self.uncompared.pop() {
+            let theirs = self.history(&self.theirs.durable_view(), &part).map_err(Theirs)?;
+            self.versions = Some([theirs, self.history(&self.own, &part).map_err(Own)?]);
+        } else if let Some(window) = self.unstamped.pop() {
+            let after = self.compare_stamps(window)?;
+            self.unstamped.extend((after < window.through).then_some(Window { after, ..window }));
         } else {
             return Ok(Progress::Idle);
         }
         Ok(Progress::Worked)
     }
 
-    /// Stamps never expire, so every entry's is compared whenever the oldest run has been rewritten.
-    fn compare_stamps(&mut self) -> Result<(), VettingError> {
-        let (view, last) = (self.theirs.durable_view(), self.tip().position);
-        let goal = last.min(Position::new(self.stamped.get() + STEP_VERSIONS as u64));
-        while self.stamped < goal {
-            let (next, left) = (self.stamped.next(), last.since(self.stamped) as usize);
+    fn history(&self, view: &View, part: &Part) -> Result<History, StoreError> {
+        let head = Head { reads_floor: self.own.reads_floor(), ..view.head };
+        let open = if part.has_start { History::with_start } else { History::within };
+        open(&View { head, ..view.clone() }, &KeyRange::all(), part.window)
+    }
+
+    /// Compares the first stamps of a window, and returns how far it got. Stamps never expire.
+    fn compare_stamps(&self, window: Window) -> Result<Position, VettingError> {
+        let (view, mut stamped, last) = (self.theirs.durable_view(), window.after, window.through);
+        let goal = last.min(Position::new(stamped.get() + STEP_VERSIONS as u64));
+        while stamped < goal {
+            let (next, left) = (stamped.next(), last.since(stamped) as usize);
             let compare = |theirs: &[StampRef<'_>]| {
                 self.own.with_stamps(next, |own| {
                     let count = left.min(theirs.len()).min(own.len());
@@ -158,9 +210,9 @@ impl Vetting {
             };
             let alike = view.find_stamps(next, compare).map_err(Theirs)?;
             let alike = alike.transpose().map_err(Own)?.flatten().ok_or(Differs("stamps"))?;
-            self.stamped = Position::new(self.stamped.get() + alike);
+            stamped = Position::new(stamped.get() + alike);
         }
-        Ok(())
+        Ok(stamped)
     }
 }
 

@@ -6,10 +6,10 @@ use daybook_disk::Disk;
 use daybook_format::{
     BatchBuilder, Body, Header, Kind, Label, Op, Position, Term, Timestamp, Tip, Write,
 };
-use daybook_store::{Export, Progress, StoreError, Vetting, VettingError};
+use daybook_store::{Export, Options, Progress, StoreError, Vetting, VettingError};
 
 use crate::harness::Node;
-use crate::model::Model;
+use crate::model::{Model, key_of};
 
 pub fn vet(
     from: &Node,
@@ -100,6 +100,64 @@ fn one_misapplied_entry_fails_with_or_without_an_earlier_vetting() {
                 Ok(()) => assert_eq!(odd.1, 4),
                 Err(error) => assert!(matches!(error, VettingError::Differs(_)) && odd.1 < 4),
             }
+        }
+    }
+}
+
+/// One old run is cleaned up, before two that stay as they are and have nearly all the rows.
+#[test]
+fn only_the_spans_that_changed_are_read() {
+    let options = Options { block_bytes: 256, ..Options::default() };
+    let (mut model, mut publisher) = (Model::new(2), Node::with(1, options.clone()));
+    let (other, mut horizon) = (Node::with(2, options), Position::ORIGIN);
+    model.horizon_moves = 0.0;
+    for entries in [100, 3000, 3000] {
+        model.append_random(entries);
+        publisher.apply(&model, entries);
+        publisher.store.flush().unwrap();
+        horizon = if entries == 100 { publisher.applied() } else { horizon };
+    }
+    let passed = publisher.store.export();
+    model.move_horizon(horizon);
+    other.apply(&model, 7000);
+    publisher.settle(&mut model);
+    assert_eq!(publisher.store.stats().cleaned, horizon);
+    let export = publisher.store.export();
+    let [whole, changed] = [None, Some(&passed)].map(|passed| {
+        let before = publisher.disk.reads();
+        vet(&publisher, &export, passed, &other).unwrap();
+        publisher.disk.reads() - before
+    });
+    assert!(changed * 10 < whole, "{changed} reads, against {whole}");
+}
+
+/// The earlier snapshot is sound. The next has the same newer run, but an older one of another history.
+#[test]
+fn a_changed_old_run_is_compared_though_the_runs_after_it_have_passed() {
+    // The horizon is at the origin, inside the old run, at its end, or inside the newer one.
+    for (horizon, is_sound) in [0, 5, 10, 15].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let filled = |cut: usize, dose: &[u8]| {
+            let (mut model, node) = (Model::new(1), Node::with(1, Options::default()));
+            for number in 1..20 {
+                let value = if number == 3 { dose } else { b"10mg" };
+                model.append([(key_of(1, number), (Op::Insert, value.to_vec()))].into());
+            }
+            model.move_horizon(Position::new(horizon));
+            for entries in [cut, 10 - cut, 10].into_iter().filter(|&it| it > 0) {
+                let (batch, tip) = model.batch(node.applied(), entries);
+                node.store.apply(&batch, Tip { position: tip.position, ..Tip::ORIGIN }).unwrap();
+                node.store.flush().unwrap();
+            }
+            node
+        };
+        let (sound, publisher) =
+            (filled(0, b"10mg"), filled(4, if is_sound { b"10mg" } else { b"99mg" }));
+        let (passed, export) = (sound.store.export(), publisher.store.export());
+        let files = |it: &Export| Vec::from_iter(it.files().into_iter().map(|file| file.0));
+        assert!(files(&export).iter().any(|it| files(&passed).contains(it)), "they share no run");
+        match vet(&publisher, &export, Some(&passed), &sound) {
+            Ok(()) => assert!(is_sound, "it passed with the horizon at {horizon}"),
+            Err(error) => assert!(!is_sound && matches!(error, VettingError::Differs("rows"))),
         }
     }
 }
