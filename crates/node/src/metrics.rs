@@ -210,7 +210,7 @@ fn store(page: &mut Page, handle: &ProjectionHandle) {
     page.add("store_disk_bytes", stats.disk_bytes, "The size of its files.");
     page.add("store_versions", stats.disk_versions, "Versions in its files.");
     page.add("store_runs", stats.runs, "Sorted runs. It rises when merging falls behind.");
-    page.add("store_cleaned_position", stats.cleaned, "The horizon that cleanup has caught up with.");
+    page.add("store_cleaned_position", stats.cleaned, "The horizon at the last cleanup. The next waits until it would drop a tenth of what it rewrites.");
     page.add("store_reads_floor_position", handle.projection.view().reads_floor(), "The last entry whose records of reads it leaves to the log.");
     page.add("store_flushed_bytes_total", stats.flushed_bytes, "Bytes written from memory.");
     page.add("store_merged_bytes_total", stats.merged_bytes, "Bytes written by merges.");

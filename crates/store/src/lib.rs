@@ -13,12 +13,14 @@
 mod aside;
 mod audit;
 mod caching;
+mod cleanup;
 mod cursors;
 mod directory;
 mod error;
 mod flush;
 mod folder;
 mod gaps;
+mod garbage;
 mod heap;
 mod keys;
 mod layout;

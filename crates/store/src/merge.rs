@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering;
 
 use daybook_format::{KeyHash, Op, Position, Space, Time, probe, reads};
 
+use crate::cleanup::Cleaner;
 use crate::heap::Heap;
 use crate::layout::Layout;
 use crate::old_reads::Finder;
@@ -45,8 +46,7 @@ pub struct Merger {
     sweep_at: Time,
     /// Runs that could not be merged, and until when they are left alone. Others go on merging.
     too_large: Vec<(Span, Time)>,
-    /// Since when the horizon has been waiting for a cleanup to start.
-    dirty_since: Option<Time>,
+    cleaner: Cleaner,
     /// [`policy::end_of_burst`], and since when it has been there.
     burst: Option<(Position, Time)>,
     old_reads: Finder,
@@ -81,6 +81,10 @@ impl Merger {
             self.jobs
                 .extend(plan.map(|plan| Job { plan, phase: Phase::Sampling(Sampler::default()) }));
         }
+        let rest = |_: &StoreError| self.resume_at = now + store.options.flush_interval;
+        if self.cleaner.measure(now).inspect_err(rest)? {
+            return Ok(Progress::Worked);
+        }
         let size = |&index: &usize| self.jobs[index].plan.merging.inputs.versions;
         let Some(index) = (0..self.jobs.len()).min_by_key(size) else {
             let limit = store.options.max_file_bytes;
@@ -112,14 +116,7 @@ impl Merger {
             probe::reached("store-merge-resumed");
             return Ok(Some(plan));
         }
-        let dirty = layout.head.horizon > layout.cleaned;
-        self.dirty_since = dirty.then(|| self.dirty_since.unwrap_or(now));
-        let waited = now.since(self.dirty_since.unwrap_or(now));
-        let cleanup = policy::cleanup(&layout, busy, waited, &store.options);
-        if cleanup.is_some() {
-            probe::reached("store-cleanup-started");
-            self.dirty_since = None;
-        }
+        let cleanup = self.cleaner.due(store, &layout, busy, now);
         self.burst = policy::end_of_burst(&layout, &store.options)
             .map(|end| self.burst.filter(|(known, _)| *known == end).unwrap_or((end, now)));
         let in_lull = self.burst.is_some_and(|(_, since)| now.since(since) >= store.options.lull);

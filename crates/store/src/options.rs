@@ -44,6 +44,8 @@ pub struct Options {
     pub chunk_bytes: usize,
     /// The least time between the horizon moving and the cleanup that follows.
     pub cleanup_delay: Duration,
+    /// Runs of up to this size in all are cleaned up however little garbage they have.
+    pub free_cleanup_bytes: u64,
     /// After this long with only small runs arriving, merges stop waiting for a full tier.
     pub lull: Duration,
     /// Whether the log's horizon is ignored, so that no version expires. For a replay's scratch store.
@@ -71,6 +73,7 @@ impl Default for Options {
             written_versions: 4096,
             chunk_bytes: MIB,
             cleanup_delay: Duration::from_secs(5),
+            free_cleanup_bytes: 4 << 20,
             lull: Duration::from_secs(10),
         }
     }
@@ -101,6 +104,7 @@ impl Options {
             written_versions: 32,
             chunk_bytes: 400,
             cleanup_delay: Duration::from_millis(300),
+            free_cleanup_bytes: 4 << 20,
             lull: Duration::from_secs(1),
         }
     }

@@ -1,7 +1,6 @@
 //! Which runs to merge next.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use daybook_format::{Position, probe};
 
@@ -16,13 +15,6 @@ const NARROW_FAN_IN: usize = 4;
 /// In a lull, a middle tier merges when it is this many times short of full. What a burst has left
 /// is then not merged in the middle of the next, and reads have fewer runs to ask.
 const LULL_DISCOUNT: usize = 4;
-
-/// A cleanup that would free nothing waits this long for each version that it rewrites: about
-/// fifty times what the rewriting costs.
-const CLEANUP_WAIT_MICROS_PER_VERSION: f64 = 20.0;
-
-/// The share of garbage at which a cleanup stops waiting.
-const URGENT_GARBAGE: f64 = 0.5;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Tier {
@@ -70,37 +62,6 @@ fn full_tier<'r>(runs: &'r [Arc<Run>], in_lull: bool, options: &Options) -> Opti
         rest = older;
     }
     None
-}
-
-/// Roughly how many versions a horizon would remove because of this run's updates and deletes.
-fn garbage(run: &Run, cleaned: Position, horizon: Position) -> f64 {
-    let (start, last) = (run.meta.span.first.previous().max(cleaned), run.meta.span.last);
-    run.supersedes as f64 * horizon.min(last).since(start) as f64 / last.since(start).max(1) as f64
-}
-
-/// The oldest runs, if it is time to rewrite them without what the horizon has passed.
-/// `waited` is how long the horizon has been ahead of cleanup.
-pub fn cleanup<'l>(
-    layout: &'l Layout,
-    busy: impl Fn(&Run) -> bool,
-    waited: Duration,
-    options: &Options,
-) -> Option<&'l [Arc<Run>]> {
-    let (cleaned, horizon) = (layout.cleaned, layout.head.horizon);
-    let count = layout.runs.iter().take_while(|run| run.meta.span.first <= horizon && !busy(run));
-    let runs = &layout.runs[..count.count()];
-    // A follower lacks the oldest runs, so its cleanup could never end.
-    let is_whole = runs.first()?.meta.span.first == Position::ORIGIN.next();
-    if !is_whole
-        || waited < options.cleanup_delay
-        || runs.last()?.meta.span.last.min(horizon) <= cleaned
-    {
-        return None;
-    }
-    let versions: f64 = runs.iter().map(|run| run.tally.versions as f64).sum();
-    let garbage: f64 = runs.iter().map(|run| garbage(run, cleaned, horizon)).sum();
-    let wait_micros = CLEANUP_WAIT_MICROS_PER_VERSION * (versions - garbage / URGENT_GARBAGE);
-    (waited.as_micros() as f64 >= wait_micros).then_some(runs)
 }
 
 /// Runs to merge so that reads have fewer to ask.
