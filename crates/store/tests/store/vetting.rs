@@ -153,7 +153,7 @@ fn a_changed_old_run_is_compared_though_the_runs_after_it_have_passed() {
         let (sound, publisher) =
             (filled(0, b"10mg"), filled(4, if is_sound { b"10mg" } else { b"99mg" }));
         let (passed, export) = (sound.store.export(), publisher.store.export());
-        let files = |it: &Export| Vec::from_iter(it.files().into_iter().map(|file| file.0));
+        let files = |it: &Export| Vec::from_iter(it.files().map(|file| file.0));
         assert!(files(&export).iter().any(|it| files(&passed).contains(it)), "they share no run");
         match vet(&publisher, &export, Some(&passed), &sound) {
             Ok(()) => assert!(is_sound, "it passed with the horizon at {horizon}"),
