@@ -196,8 +196,8 @@ pub(crate) fn start_position(start: &Expr, env: &Env) -> Result<Position> {
         }
         Value::TimestampTz(time) => {
             let found = reader.snapshot_at(reader.position())?.view().position_at(time.into())?;
-            // A transaction's `now()` may be later than entries that its snapshot lacks.
-            if time <= *now { found.min(reader.position()) } else { found }
+            // The store may have later entries than the position read. They must not decide the answer.
+            found.min(reader.position())
         }
         Value::Null => {
             let message = "the start of history() is NULL";
