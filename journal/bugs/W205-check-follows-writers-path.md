@@ -15,7 +15,9 @@ A new view must give `table_id` its table's schema, since a bare name followed t
 
 **Cost.** A definition of 0.5.0 that spelt an OID got a number, and now gets `0A000` until it is replaced.
 
-**What is left.** One that 0.5.0 stored with `to_regclass` or `table_id` still looks on each session's path. Failing it would stop writes that work today. `upgrades/old_lookup_follows_path` shows it.
-A check or a default has no path stored with it, so one catalog can come from an author who meant `public`'s table, and from one who meant each tenant's own, as PostgreSQL allows. A fixed path gives the second wrong answers, and refusing a name that has a namesake stops it.
+**Definitions of 0.5.0.** One that was stored with `to_regclass` or `table_id` went on looking on each session's path until 0.7.0. No path is stored with a check or a default, so one catalog can come from an author
+who meant `public`'s table, and from one who meant each tenant's own. A fixed path gives the second wrong answers. Refusing every such definition stops writes that work, and holding back the cluster's version stops the upgrade.
+So the lookup now runs on a path of all schemas, forwards and backwards. If both agree, at most one schema has the name, and that is the answer. Otherwise `0A000` names the definition.
+A name that no schema has is simply not found, or `CHECK (to_regclass(name) IS NULL)` could accept no row. A view from 0.6.0 on still looks on its reader's path, as it is meant to.
 
-**Tests.** `schema/check_and_default_follow_writer`, `schema/definitions_convert_no_names`, `schema/accepted_definition_never_works`, `schema/check_still_follows_path` and `upgrades/old_check_spells_no_name`.
+**Tests.** `schema/check_and_default_follow_writer`, `schema/definitions_convert_no_names`, `schema/accepted_definition_never_works`, `schema/check_still_follows_path`, `upgrades/old_check_spells_no_name`, and `old_definitions` in `cli`.

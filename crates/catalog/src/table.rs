@@ -163,7 +163,7 @@ pub struct Check {
     pub name: String,
     /// An SQL expression over the table's columns, by today's names.
     pub expression: String,
-    /// The time zone that its constants were written in.
+    /// Its author's time zone. Its constants are read in it. See [`Check::follows_writer`].
     pub zone: String,
     #[serde(default = "Reading::first", skip_serializing_if = "Reading::is_first")]
     pub reading: Reading,
@@ -172,6 +172,14 @@ pub struct Check {
     pub not_valid: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub comment: Option<String>,
+}
+
+impl Check {
+    /// Whether it works in each writer's time zone, apart from its constants. A check from before
+    /// cluster version 8 does, since stored rows might break it in its author's.
+    pub fn follows_writer(&self) -> bool {
+        self.reading < Reading::Sixth
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
 //! Definitions as SQL, in the spelling that tools parse. A relation gets its schema if the path
-//! would not find it.
+//! would not find it. A definition is `None` if no text would mean the same when it is saved again.
 
 use daybook_catalog::{
     Action, Check, Column, Constraint as KeyKind, Domain, Formula, Index, Table, Timing, View,
@@ -16,39 +16,59 @@ fn column_list(table: &Table, places: &[usize]) -> String {
     places.iter().map(column).collect::<Vec<_>>().join(", ")
 }
 
-/// As PostgreSQL prints one: in brackets, unless it is a name, a constant or a call.
-pub fn formula(listing: Listing, table: &Table, formula: &Formula, ty: Type) -> Result<String> {
-    let text = match listing.dump.and(listing.portable()) {
-        Some(portable) => portable.expression(table, &formula.expression, ty, &formula.zone)?,
-        None => formula.expression.clone(),
-    };
-    use ast::Expr::{Function, Identifier, Value};
-    let is_whole = matches!(parse_expr(&text)?, Identifier(_) | Value(_) | Function(_));
-    Ok(if is_whole { text } else { format!("({text})") })
+/// The stored text, as `respell` gives it if there is a server to work that out.
+fn shown<'a>(
+    listing: Listing<'a>,
+    stored: &str,
+    respell: impl FnOnce(Portable<'a>) -> Result<Option<String>>,
+) -> Result<Option<String>> {
+    listing.portable().map_or_else(|| Ok(Some(stored.to_owned())), respell)
 }
 
-pub fn index_column(listing: Listing, table: &Table, column: &IndexColumn) -> Result<String> {
+/// As PostgreSQL prints one: in brackets, unless it is a name, a constant or a call.
+pub fn formula(
+    listing: Listing,
+    table: &Table,
+    formula: &Formula,
+    ty: Type,
+) -> Result<Option<String>> {
+    let text = shown(listing, &formula.expression, |it| it.formula(table, formula, ty))?;
+    let Some(text) = text else { return Ok(None) };
+    use ast::Expr::{Function, Identifier, Value};
+    let is_whole = matches!(parse_expr(&text)?, Identifier(_) | Value(_) | Function(_));
+    Ok(Some(if is_whole { text } else { format!("({text})") }))
+}
+
+pub fn index_column(
+    listing: Listing,
+    table: &Table,
+    column: &IndexColumn,
+) -> Result<Option<String>> {
     let Source::Expression(expression) = column.source else {
-        return Ok(quote_identifier(column.name));
+        return Ok(Some(quote_identifier(column.name)));
     };
-    let text = formula(listing, table, expression, column.ty)?;
+    let Some(text) = formula(listing, table, expression, column.ty)? else { return Ok(None) };
     let is_call = matches!(parse_expr(&text)?, ast::Expr::Function(_));
-    Ok(if is_call { text } else { format!("({text})") })
+    Ok(Some(if is_call { text } else { format!("({text})") }))
+}
+
+fn predicate_of(index: &Index) -> Option<&Formula> {
+    index.computed.as_ref()?.predicate.as_ref()
 }
 
 pub fn predicate(listing: Listing, table: &Table, index: &Index) -> Result<Option<String>> {
-    let predicate = index.computed.as_ref().and_then(|it| it.predicate.as_ref());
-    predicate.map(|it| formula(listing, table, it, Type::Bool)).transpose()
+    predicate_of(index).map_or(Ok(None), |it| formula(listing, table, it, Type::Bool))
 }
 
-fn indexed_columns(listing: Listing, table: &Table, index: &Index) -> Result<String> {
+fn indexed_columns(listing: Listing, table: &Table, index: &Index) -> Result<Option<String>> {
     let mut all = Vec::new();
     for (position, column) in key_columns(table, index).iter().enumerate() {
         let class = index.classes.get(&position).map_or(String::new(), |name| format!(" {name}"));
         let order = if column.is_descending { " DESC" } else { "" };
-        all.push(format!("{}{class}{order}", index_column(listing, table, column)?));
+        let Some(text) = index_column(listing, table, column)? else { return Ok(None) };
+        all.push(format!("{text}{class}{order}"));
     }
-    Ok(all.join(", "))
+    Ok(Some(all.join(", ")))
 }
 
 fn include_clause(table: &Table, index: &Index) -> String {
@@ -60,7 +80,11 @@ fn include_clause(table: &Table, index: &Index) -> String {
 
 impl<'a> Listing<'a> {
     pub(crate) fn portable(self) -> Option<Portable<'a>> {
-        self.server.map(|server| Portable { catalog: self.catalog, extensions: server.names() })
+        self.server.map(|server| Portable {
+            catalog: self.catalog,
+            extensions: server.names(),
+            dump: self.dump.map(|_| server.zone()),
+        })
     }
 }
 
@@ -81,46 +105,56 @@ pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
 }
 
 /// For a serial column it is a call of `nextval`, and for a generated one its expression.
-pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<String> {
+pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Option<String>> {
     if let Some(serial) = Sequence::of(table, column) {
         let name = listing.spelling(&table.schema, &serial.name).replace('\'', "''");
-        return Ok(format!("nextval('{name}'::regclass)"));
+        return Ok(Some(format!("nextval('{name}'::regclass)")));
     }
     if let Some(generated) = &column.generated {
         return formula(listing, table, generated, column.ty);
     }
-    match (&column.default, listing.dump.and(listing.portable())) {
-        (Some(text), Some(portable)) => portable.default(table, column, text),
-        (text, _) => Ok(text.clone().unwrap_or_default()),
-    }
+    let Some(text) = &column.default else { return Ok(Some(String::new())) };
+    shown(listing, text, |it| it.default(table, column, text))
 }
 
 pub fn domain_default(listing: Listing, domain: &Domain) -> Result<Option<String>> {
-    match (&domain.value.default, listing.dump.and(listing.portable())) {
-        (Some(text), Some(portable)) => portable.domain_default(domain, text).map(Some),
-        (text, _) => Ok(text.clone()),
-    }
+    let Some(text) = &domain.value.default else { return Ok(None) };
+    shown(listing, text, |it| it.domain_default(domain, text))
 }
 
-pub fn domain_check(listing: Listing, domain: &Domain, check: &Check) -> Result<String> {
-    let portable = listing.dump.and(listing.portable()).map(|it| it.domain_check(domain, check));
-    Ok(format!("CHECK ({})", portable.transpose()?.as_ref().unwrap_or(&check.expression)))
+/// A check's condition.
+pub fn check(listing: Listing, table: &Table, check: &Check) -> Result<Option<String>> {
+    shown(listing, &check.expression, |it| it.check(table, check))
+}
+
+/// A check's condition.
+pub fn domain_check(listing: Listing, domain: &Domain, check: &Check) -> Result<Option<String>> {
+    shown(listing, &check.expression, |it| it.domain_check(domain, check))
 }
 
 /// Only the pretty form may leave out the schema.
-pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) -> Result<String> {
-    Ok(format!(
-        "CREATE {}INDEX {} ON {} USING btree ({}){}{}",
+pub fn index(
+    listing: Listing,
+    table: &Table,
+    index: &Index,
+    is_pretty: bool,
+) -> Result<Option<String>> {
+    let Some(columns) = indexed_columns(listing, table, index)? else { return Ok(None) };
+    let condition = match (predicate_of(index), predicate(listing, table, index)?) {
+        (None, _) => String::new(),
+        (_, Some(text)) => format!(" WHERE {text}"),
+        (_, None) => return Ok(None),
+    };
+    Ok(Some(format!(
+        "CREATE {}INDEX {} ON {} USING btree ({columns}){}{condition}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         match is_pretty {
             true => listing.spelling(&table.schema, &table.name),
             false => table.qualified_name().quoted(),
         },
-        indexed_columns(listing, table, index)?,
         include_clause(table, index),
-        predicate(listing, table, index)?.map_or(String::new(), |it| format!(" WHERE {it}")),
-    ))
+    )))
 }
 
 /// An action's letter in `pg_constraint`, and its words.
@@ -148,11 +182,8 @@ pub fn constraint(
                 include_clause(table, index)
             )
         }
-        Constraint::Check(check) => {
-            let test = match listing.dump.and(listing.portable()) {
-                Some(portable) => portable.check(table, check)?,
-                None => check.expression.clone(),
-            };
+        Constraint::Check(own) => {
+            let Some(test) = check(listing, table, own)? else { return Ok(None) };
             format!("CHECK ({test})")
         }
         Constraint::Foreign(foreign) => {

@@ -90,7 +90,8 @@ pub static FUNCTIONS: &[Function] = &[
             && let Some((_, check)) = domain_checks(defined).find(|it| it.0 == int(&args[0]))
             && let Some(domain) = defined.as_domain()
         {
-            return definitions::domain_check(listing, domain, check).map(Value::from);
+            let test = definitions::domain_check(listing, domain, check)?;
+            return Ok(test.map(|test| format!("CHECK ({test})")).into());
         }
         let found = listing.constraint(int(&args[0]));
         let text = found.map(|(table, it)| definitions::constraint(listing, table, &it));
@@ -197,7 +198,7 @@ fn index_definition(listing: Listing, args: &[Value]) -> Result<Value> {
             let columns = all_columns(table, &index);
             let column = usize::try_from(number - 1).ok().and_then(|at| columns.get(at));
             let text = column.map(|column| definitions::index_column(listing, table, column));
-            Value::text(text.transpose()?.unwrap_or_default())
+            text.transpose()?.map_or(Value::text(""), Value::from)
         }
     })
 }

@@ -15,11 +15,14 @@ pub enum Reading {
     Fourth,
     /// `char(n)` keeps its padding as `bytea` or `json`. It is stored from cluster version 7.
     Fifth,
+    /// A check works in its author's time zone, where only its constants did. It is stored from
+    /// cluster version 8.
+    Sixth,
 }
 
 impl Reading {
     /// That of a new statement.
-    pub const LATEST: Self = Self::Fifth;
+    pub const LATEST: Self = Self::Sixth;
 
     /// That of a definition that was stored without one.
     pub fn first() -> Self {

@@ -18,6 +18,7 @@ mod logins;
 mod members;
 mod mended;
 mod monitoring;
+mod old_definitions;
 mod old_readers;
 mod old_reads;
 mod output;

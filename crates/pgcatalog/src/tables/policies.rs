@@ -1,7 +1,7 @@
 //! Row security's policies.
 
 use daybook_catalog::{Command, Condition, Table};
-use daybook_value::{Result, SqlError, Type, Value};
+use daybook_value::{Result, SqlError, Value};
 
 use super::{Declaration, Rows, array, row, rows};
 use crate::Listing;
@@ -37,8 +37,8 @@ fn shown(listing: Listing, table: &Table, condition: &Option<Condition>) -> Resu
         return Ok(Value::Null);
     };
     let text = match (portable.condition(table, condition)?, listing.dump) {
-        (text, None) => text.unwrap_or_else(|| condition.sql.clone()),
-        (Some(text), Some(_)) => portable.expression(table, &text, Type::Bool, &condition.zone)?,
+        (Some(text), _) => portable.policy(table, condition, &text)?,
+        (None, None) => portable.policy(table, condition, &condition.sql)?,
         (None, Some(_)) => {
             return Err(SqlError::unsupported(format_args!(
                 "dumping a policy of {}, which no text of today would mean,",
@@ -47,5 +47,5 @@ fn shown(listing: Listing, table: &Table, condition: &Option<Condition>) -> Resu
             .with_hint("Give it its condition again, with ALTER POLICY."));
         }
     };
-    Ok(format!("({text})").into())
+    Ok(text.map(|text| format!("({text})")).into())
 }

@@ -75,10 +75,13 @@ pub(super) const TABLES: &[Declaration] = &[
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
             confdeltype char, confmatchtype char, confkey int2[]",
         rows: |listing| {
+            // pg_dump asks for each definition by itself, so one that it leaves out must not stop it here.
+            let listing = Listing { dump: None, ..listing };
             let of_tables = listing.tables().flat_map(move |table| {
                 listing.constraints(table).map(move |found| constraint_row(listing, table, found))
             });
-            rows(of_tables.chain(listing.types().flat_map(move |it| domain_rows(listing, it))))
+            let of_domains = listing.types().flat_map(move |it| domain_rows(listing, it));
+            rows(of_tables.chain(of_domains).collect::<Result<Vec<_>>>()?)
         },
     },
     Declaration {
@@ -252,7 +255,7 @@ fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
         Source::Expression(formula) => Some(definitions::formula(listing, table, formula, it.ty)),
         Source::Column(_) => None,
     });
-    let expressions = expressions.collect::<Result<Vec<_>>>()?;
+    let expressions = expressions.collect::<Result<Option<Vec<_>>>>()?;
     Ok(row![
         index_oid(table.id, index.space),
         oid_of(table.id),
@@ -265,12 +268,16 @@ fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
         array(keys.iter().map(|it| collation(it.ty))),
         array(keys.iter().map(|_| DEFAULT_OPCLASS)),
         array(keys.iter().map(|it| if it.is_descending { DESCENDING } else { 0 })),
-        (!expressions.is_empty()).then(|| expressions.join(", ")),
+        expressions.filter(|all| !all.is_empty()).map(|all| all.join(", ")),
         definitions::predicate(listing, table, index)?,
     ])
 }
 
-fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Constraint)) -> Row {
+fn constraint_row(
+    listing: Listing,
+    table: &Table,
+    (oid, constraint): (Oid, Constraint),
+) -> Result<Row> {
     let (is_valid, timing) = (constraint.is_valid(), constraint.timing());
     let is_deferred = timing == Timing::InitiallyDeferred;
     let namespace = listing.namespace_of(&table.schema);
@@ -282,7 +289,8 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
         }
         Constraint::Check(check) => {
             let columns = columns_in(table, &check.expression);
-            (row![&*check.name, namespace, "c", 0, 0, columns, &*check.expression], not_foreign())
+            let test = definitions::check(listing, table, check)?;
+            (row![&*check.name, namespace, "c", 0, 0, columns, test], not_foreign())
         }
         Constraint::Foreign(key) => {
             let index = index_oid(key.parent, key.parent_key);
@@ -302,14 +310,17 @@ fn constraint_row(listing: Listing, table: &Table, (oid, constraint): (Oid, Cons
             )
         }
     };
-    [row![oid, oid_of(table.id), is_valid, !timing.is_fixed(), is_deferred], own, foreign].concat()
+    let start = row![oid, oid_of(table.id), is_valid, !timing.is_fixed(), is_deferred];
+    Ok([start, own, foreign].concat())
 }
 
-fn domain_rows(listing: Listing, defined: &UserType) -> Vec<Row> {
+fn domain_rows(listing: Listing, defined: &UserType) -> Vec<Result<Row>> {
+    let Some(domain) = defined.as_domain() else { return Vec::new() };
     let (namespace, ty) = (listing.namespace_of(&defined.schema), type_oid(defined));
     let all = domain_checks(defined).map(|(oid, check)| {
-        let own = row![&*check.name, namespace, "c", ty, 0, Value::Null, &*check.expression];
-        [row![oid, 0, true, false, false], own, not_foreign()].concat()
+        let test = definitions::domain_check(listing, domain, check)?;
+        let own = row![&*check.name, namespace, "c", ty, 0, Value::Null, test];
+        Ok([row![oid, 0, true, false, false], own, not_foreign()].concat())
     });
     all.collect()
 }

@@ -207,10 +207,8 @@ impl Binder<'_> {
             }
             self.guards.asks_roles |= name == "pg_has_role" && !self.open_policies.is_empty();
             let args = self.coerce_all(args, function.parameters.iter().copied())?;
-            return Ok(Typed {
-                ty: function.result,
-                expr: Expr::Host { name: name.into(), function, args },
-            });
+            let (ty, call) = (function.result, Expr::Host { name: name.into(), function, args });
+            return Ok(Typed { ty, expr: self.limit_old_lookup(name, call) });
         }
         match (schema, name, args.as_slice()) {
             (Some("daybook"), "horizon", []) => Ok(self.horizon()),
@@ -297,6 +295,7 @@ impl Binder<'_> {
         let args = self.bind_exprs(arguments.values.iter().copied())?;
         let mut function = Aggregate::resolve(name, &types_of(&args))?;
         function.zone = self.own_zone(daybook_value::Dependence::Settings);
+        self.note_zone_of_aggregate(name, &function.args);
         if arguments.distinct {
             args.iter().try_for_each(|arg| check_ordered(arg.ty))?;
         }
@@ -359,6 +358,9 @@ impl Binder<'_> {
         let mut function = SetFunction::resolve(name, &types_of(&args), self.reading())?;
         function.zone = self.own_zone(function.dependence);
         let args = self.coerce_all(args, function.args.iter().copied())?;
+        if let ("generate_series", [_, _, step]) = (name, &args[..]) {
+            self.note_zone_of_steps(function.result, step);
+        }
         Ok((function, args))
     }
 

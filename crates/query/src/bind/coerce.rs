@@ -96,6 +96,7 @@ impl Binder<'_> {
             return Ok(expr);
         }
         cast.labels = self.labels(to)?;
+        self.note_zone_of_cast(&cast, &expr);
         if let Some(constant) = expr.as_const()
             && !to.element().unwrap_or(to).is_oid()
             && (from == Type::Unknown || !self.keeps_casts)
@@ -212,7 +213,9 @@ impl Binder<'_> {
             ))
             .with_hint("Text sorts by its bytes without COLLATE."));
         }
+        let operands = if self.meanings.is_some() { args.clone() } else { Vec::new() };
         let mut args = self.coerce_all(args, function.args.iter().copied())?;
+        self.note_zone_of_call(&function, &operands, &args);
         if function.name == "format_type" {
             self.uses_type_names = true;
             args[0] = self.type_to_spell(std::mem::replace(&mut args[0], Expr::NULL))?;

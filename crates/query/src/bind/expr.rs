@@ -16,9 +16,11 @@ impl Binder<'_> {
     pub(super) fn bind_expr(&mut self, expr: &ast::Expr) -> Result<Typed> {
         self.count_terms(1)?;
         with_stack(|| {
-            self.holding(|binder| match binder.predicate(expr)? {
-                Some(predicate) => Ok(Typed::boolean(predicate)),
-                None => binder.term(expr),
+            self.placing(expr, |binder| {
+                binder.holding(|binder| match binder.predicate(expr)? {
+                    Some(predicate) => Ok(Typed::boolean(predicate)),
+                    None => binder.term(expr),
+                })
             })
         })
     }

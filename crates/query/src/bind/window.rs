@@ -305,6 +305,7 @@ impl Binder<'_> {
         )?;
         let key =
             self.coerce(Typed { expr: key.expr.clone(), ty }, key_type, Coercion::Implicit)?;
+        self.note_zone_of_steps(key_type, &distance);
         Ok(Edge::Range { key, distance, shift: self.zoned(shift) })
     }
 }

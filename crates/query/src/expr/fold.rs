@@ -49,6 +49,20 @@ impl Expr {
         Ok(self)
     }
 
+    /// Makes every cast and call work in `zone`, whatever the session's is. It does not reach into subqueries.
+    pub fn work_in(&mut self, zone: &TimeZone) {
+        match self {
+            Self::Cast { cast, .. } if cast.dependence() > Dependence::Immutable => {
+                cast.zone = Some(zone.clone());
+            }
+            Self::Call { function, .. } if function.dependence > Dependence::Immutable => {
+                function.zone = Some(zone.clone());
+            }
+            _ => {}
+        }
+        self.children_mut().for_each(|child| crate::with_stack(|| child.work_in(zone)));
+    }
+
     /// Turns a search through a constant list into a binary search.
     pub(crate) fn sort_list(&mut self) {
         if let Self::Quantified { test: Test::Compare(op), all, input, array } = self

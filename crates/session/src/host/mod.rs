@@ -4,6 +4,7 @@
 mod dump;
 mod functions;
 mod loads;
+mod old_lookups;
 mod policies;
 mod reads;
 mod receipt;
@@ -21,7 +22,7 @@ use daybook_projection::ReadAt;
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, Occasion, VirtualTable};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::{Shown, System, SystemNames};
-use daybook_value::{Result, Type, Value, interrupt};
+use daybook_value::{Result, TimeZone, Type, Value, interrupt};
 
 use self::functions::FUNCTIONS;
 pub use self::functions::asks_only_session;
@@ -81,6 +82,7 @@ impl Extensions for HostNames {
             .function(schema, name, args)
             .or_else(|| SystemNames.function(schema, name, args))
             .or_else(|| PgCatalog.function(schema, name, args))
+            .or_else(|| old_lookups::declaration(schema, name))
     }
 
     fn hides_column(&self, table: u32, place: usize) -> bool {
@@ -128,7 +130,8 @@ impl Extensions for WatchedNames {
         let function = self.names.function(schema, name, args)?;
         self.note(function.id);
         // The path in effect depends on the schemas of the position read.
-        self.reads_catalog.update(|reads| reads || name == "current_schema");
+        let uses_schemas = name == "current_schema" || function.id == old_lookups::ID;
+        self.reads_catalog.update(|reads| reads || uses_schemas);
         self.calls_receipt.update(|calls| calls || name == receipt::RECEIPT.name);
         Some(function)
     }
@@ -304,6 +307,10 @@ impl Server for SessionHost<'_> {
     fn edition(&self) -> Result<Edition> {
         self.view.edition()
     }
+
+    fn zone(&self) -> &TimeZone {
+        &self.job.settings.zone
+    }
 }
 
 impl Host for SessionHost<'_> {
@@ -317,6 +324,9 @@ impl Host for SessionHost<'_> {
         }
         if id >= FIRST_ID {
             return self.listing().call(id, args);
+        }
+        if id == old_lookups::ID {
+            return old_lookups::call(self, args);
         }
         if SystemNames::has(id) {
             return self.with_log(|log| log.call(id, args));

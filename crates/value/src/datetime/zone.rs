@@ -22,6 +22,9 @@ const ABBREVIATIONS: &[(&str, i64)] = &[
     ("pdt", -420), ("pst", -480), ("akdt", -480), ("akst", -540), ("hst", -600),
 ];
 
+/// Enough changes of a zone's clocks to reach the rule that it then keeps for ever.
+const COMPARED_CHANGES: usize = 500;
+
 /// Cheap to clone. The default is UTC.
 #[derive(Clone, Debug, Default)]
 pub struct TimeZone(Option<Arc<Zone>>);
@@ -57,7 +60,8 @@ impl TimeZone {
 
     /// Reads the zone of `AT TIME ZONE` or of a timestamp's text.
     pub(crate) fn lookup(name: &str) -> Result<Self> {
-        Self::abbreviated(name).or_else(|| Self::named(name)).ok_or_else(|| {
+        let zone = Self::abbreviated(name).or_else(|| Self::named(name));
+        zone.or_else(|| Self::fixed_named(name)).ok_or_else(|| {
             SqlError::invalid_parameter(format!("time zone \"{name}\" not recognized"))
         })
     }
@@ -102,6 +106,32 @@ impl TimeZone {
     /// What `SHOW TimeZone` gives.
     pub fn name(&self) -> &str {
         self.0.as_ref().map_or("UTC", |zone| &zone.name)
+    }
+
+    /// A name that gives the same rules after `AT TIME ZONE`. There, `CET` and its like are
+    /// abbreviations, which have no summer time.
+    pub fn name_in_expression(&self) -> Option<&str> {
+        let name = match self.name() {
+            "CET" | "MET" => "Europe/Brussels",
+            "EET" => "Europe/Athens",
+            "WET" => "Europe/Lisbon",
+            "EST" => "America/Panama",
+            "MST" => "America/Phoenix",
+            "HST" => "Pacific/Honolulu",
+            name => name,
+        };
+        let offsets = |zone: &Self| {
+            let changes = zone.0.iter().flat_map(|it| it.rules.following(jiff::Timestamp::MIN));
+            let changes = changes.take(COMPARED_CHANGES).map(|it| (it.timestamp(), it.offset()));
+            (zone.offset_at(Timestamp(0)), Vec::from_iter(changes))
+        };
+        let is_same = |found: Self| found == *self || offsets(&found) == offsets(self);
+        Self::lookup(name).is_ok_and(is_same).then_some(name)
+    }
+
+    /// Whether its clocks have never changed, and never will.
+    pub fn has_one_offset(&self) -> bool {
+        self.0.as_ref().is_none_or(|it| it.rules.following(jiff::Timestamp::MIN).next().is_none())
     }
 
     /// Seconds east of Greenwich at an instant.

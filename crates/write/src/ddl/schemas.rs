@@ -185,7 +185,8 @@ impl Editor<'_, '_> {
     /// That of a new definition: the latest that every member knows.
     pub(super) fn reading(&self) -> Result<Reading> {
         Ok(match self.cluster_version()? {
-            Some(version) if version >= ClusterVersion::SEVENTH => Reading::Fifth,
+            Some(version) if version >= ClusterVersion::EIGHTH => Reading::Sixth,
+            Some(ClusterVersion::SEVENTH) => Reading::Fifth,
             Some(ClusterVersion::SIXTH) => Reading::Fourth,
             _ => Reading::Third,
         })

@@ -85,7 +85,15 @@ pub(crate) fn bind_check(
 ) -> Result<BoundCheck> {
     let mut binder = stored_binder(catalog, extensions).with_reading(check.reading);
     let slots = binder.add_table(&Arc::new(table.clone()), &table.name)?;
-    let test = binder.condition(&parse_check(&check.expression)?)?.in_zone(&check.zone)?;
+    let mut test = binder.condition(&parse_check(&check.expression)?)?.in_zone(&check.zone)?;
+    if !check.follows_writer() {
+        test.work_in(&daybook_value::TimeZone::parse(&check.zone)?);
+    }
+    let definition = match &*table.name {
+        "" => format!("check \"{}\" of a domain", check.name),
+        _ => format!("check \"{}\" of table \"{}\"", check.name, table.name),
+    };
+    test.look_in_all_schemas(extensions, &definition);
     check_stands_alone(binder, &test, "a check constraint")?;
     let places: Option<_> = test.slots().into_iter().map(|slot| slots.place(slot)).collect();
     let places = places.ok_or_else(|| SqlError::unsupported("a hidden column in a check"))?;
@@ -124,11 +132,14 @@ pub(crate) fn bind_default(
     extensions: &dyn Extensions,
     column: &Column,
 ) -> Result<Option<Expr>> {
+    let definition = format_args!("the default of column \"{}\"", column.name);
     let inherited = catalog.domain_of(column).filter(|_| column.default.is_none());
     let column = inherited.map_or(column, |(_, domain)| &domain.value);
     let Some(text) = &column.default else { return Ok(None) };
     let mut binder = stored_binder(catalog, extensions).with_reading(column.default_reading);
-    let default = binder.expr_as(&parse_expr(text)?, column.ty)?.in_zone(&column.default_zone)?;
+    let mut default =
+        binder.expr_as(&parse_expr(text)?, column.ty)?.in_zone(&column.default_zone)?;
+    default.look_in_all_schemas(extensions, &definition);
     check_stands_alone(binder, &default, "a default")?;
     Ok(Some(default))
 }

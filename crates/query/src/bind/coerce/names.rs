@@ -3,12 +3,14 @@
 //! A statement looks them up as it runs, on its own path. A view ties them to their objects. No
 //! other definition can, so a new one may convert no name, and an old one only a built-in type's.
 
+use std::fmt::Display;
+
 use daybook_catalog::{SYSTEM_SCHEMAS, View, name_in_text};
 use daybook_format::Space;
-use daybook_value::{Cast, Coercion, Context, Result, SqlError, SqlState, Type, text};
+use daybook_value::{Cast, Coercion, Context, Reading, Result, SqlError, SqlState, Type, text};
 
 use crate::bind::{Binder, Purpose, is_catalog_name};
-use crate::{Bound, Expr, Typed};
+use crate::{Bound, Expr, Extensions, Typed};
 
 /// Stands in [`Bound::classes`] for a definition that is no stored view.
 const NO_VIEW: Space = Space(0);
@@ -31,7 +33,50 @@ impl Bound {
     }
 }
 
+/// The host's functions that are given a name as text, and look for it on the path.
+const LOOKUPS: [&str; 4] = ["table_id", "to_regclass", "to_regtype", "pg_get_serial_sequence"];
+
+impl Expr {
+    /// The schema and name under which the host declares what [`Expr::look_in_all_schemas`] calls.
+    /// No statement can write an empty name.
+    pub const LOOKUP_IN_ALL_SCHEMAS: (Option<&'static str>, &'static str) = (Some(""), "lookup");
+
+    /// Keeps each lookup in a stored check or default from following its writer's path. Only release
+    /// 0.5.0 stored any. The host gets a call's own arguments, its function's id, and `definition`.
+    pub fn look_in_all_schemas(&mut self, extensions: &dyn Extensions, definition: &dyn Display) {
+        if let Self::Host { name, .. } = self
+            && (LOOKUPS.contains(&&**name) || name.ends_with("_is_visible"))
+        {
+            self.redirect_lookup(extensions, definition);
+        }
+        for child in self.children_mut() {
+            crate::with_stack(|| child.look_in_all_schemas(extensions, definition));
+        }
+    }
+
+    fn redirect_lookup(&mut self, extensions: &dyn Extensions, definition: &dyn Display) {
+        let (schema, name) = Self::LOOKUP_IN_ALL_SCHEMAS;
+        if let Self::Host { function, args, .. } = self
+            && let Some(lookup) = extensions.function(schema, name, 0)
+        {
+            let own = std::mem::replace(&mut function.id, lookup.id);
+            args.extend([Self::constant(i64::from(own)), Self::constant(definition.to_string())]);
+        }
+    }
+}
+
 impl Binder<'_> {
+    /// The same as [`Expr::look_in_all_schemas`], for one call in a view from before release 0.6.0.
+    pub(in crate::bind) fn limit_old_lookup(&self, name: &str, mut call: Expr) -> Expr {
+        if let Some(view) = self.stored_view().filter(|it| it.reading < Reading::Fifth)
+            && LOOKUPS.contains(&name)
+        {
+            let definition = format_args!("view \"{}\"", view.qualified_name());
+            call.redirect_lookup(self.extensions, &definition);
+        }
+        call
+    }
+
     /// Whether the text is a definition's, and no stored view's.
     fn has_no_names(&self) -> bool {
         self.purpose != Purpose::Statement && self.views.is_empty()

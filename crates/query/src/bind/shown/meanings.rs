@@ -7,6 +7,7 @@ use daybook_value::{Context, Type, Value, text};
 use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::{Location, Span};
 
+use super::zone_uses::ZoneUses;
 use crate::bind::scope::{Column, NamedTable, Scope, find};
 use crate::bind::{Binder, Typed};
 use crate::identifier;
@@ -26,6 +27,7 @@ pub(in crate::bind) struct Meanings {
     pub(super) instants: BTreeMap<String, String>,
     /// The columns and constants to which PostgreSQL would give another type, each with its type here.
     pub(super) casts: BTreeMap<Location, Type>,
+    pub(super) zones: ZoneUses,
 }
 
 pub(super) struct Reference {

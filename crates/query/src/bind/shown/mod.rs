@@ -9,6 +9,8 @@ mod meanings;
 mod policy;
 mod portable;
 mod respell;
+mod zone_naming;
+mod zone_uses;
 
 use std::collections::BTreeSet;
 
@@ -34,7 +36,7 @@ struct Trial {
     classes: BTreeSet<(Space, String)>,
 }
 
-/// The text is for the path of `extensions`.
+/// The text is for the path of `extensions`, and for the view's own time zone.
 /// It has no `*`, `TABLE` or `NATURAL`, unless for columns that share a name and cannot be told
 /// apart. `None` if such a text would now mean something else.
 pub fn shown_definition(
@@ -82,7 +84,7 @@ impl Binder<'_> {
     /// `None` if the text does not fit the tables.
     fn trial(mut self, view: OpenView, sql: &str) -> Result<Option<Trial>> {
         self.views.push(view);
-        self.meanings = Some(Box::default());
+        self.meanings.get_or_insert_default();
         let bound =
             parse_query(sql).and_then(|syntax: Box<ast::Query>| self.settled_query(&syntax));
         let is_misfit =

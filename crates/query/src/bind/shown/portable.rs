@@ -1,20 +1,25 @@
-//! What another server must be told, to read a definition as Daybook does.
+//! A definition as text that means the same wherever it is saved.
 //!
-//! A definition is stored as text, beside its author's time zone. A dump has only the text. So there
-//! each constant that is an instant gets its offset, as PostgreSQL would have stored it.
+//! A definition is stored as text, beside its author's time zone. What is shown has only the text. So
+//! each constant that is an instant gets its offset, as PostgreSQL would have stored it, and each cast
+//! or call that reads the zone names it. A dump also gets what PostgreSQL needs to read it alike.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::ops::{ControlFlow, Range};
 
-use daybook_catalog::{Catalog, Check, Column, Domain, QualifiedName, Table, View, ViewColumn};
+use daybook_catalog::{
+    Catalog, Check, Column, Condition, Domain, Formula, QualifiedName, Table, View, ViewColumn,
+};
 use daybook_format::Space;
-use daybook_value::{Result, TimeZone, Type, interrupt, quote_identifier};
+use daybook_value::{Result, SqlError, TimeZone, Type, interrupt, quote_identifier};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::casts::{add_casts, type_name};
-use super::{Trial, grammar};
+use super::zone_naming::{NamedZone, name_zone, take_zone_query, with_zone_query};
+use super::zone_uses::ZoneUses;
+use super::{Meanings, Trial, grammar};
 use crate::bind::{Binder, OpenView};
 use crate::{Extensions, parse_expr, parse_query};
 
@@ -22,7 +27,31 @@ use crate::{Extensions, parse_expr, parse_query};
 pub struct Portable<'a> {
     pub catalog: &'a Catalog,
     pub extensions: &'a dyn Extensions,
+    /// If the text is for a dump, the time zone of the session that makes it.
+    pub dump: Option<&'a TimeZone>,
 }
+
+/// Whose time zone a definition works in. Its constants are always read in its author's.
+#[derive(Clone, Copy, PartialEq)]
+enum Zoning {
+    /// That of a view, a policy or a check.
+    Author,
+    /// That of an old check. Saved again as it stands, it would take the saver's.
+    Writer,
+    /// That of a default, which goes on following its writer when it is saved again, and of a
+    /// formula, which reads no zone.
+    ConstantsOnly,
+}
+
+/// A definition's text, with as much of its zone as could be spelt out.
+struct Spelt {
+    text: String,
+    /// Whether its meaning still depends on the zone that it is saved from.
+    needs_zone: bool,
+}
+
+/// Where a text is bound: as the view or the table with this id, and by this catalog's names.
+type Setting = (Option<Space>, Option<Catalog>);
 
 /// What must exist before a view can, besides its sources.
 #[derive(Default)]
@@ -36,7 +65,9 @@ pub struct Prerequisites {
 impl Portable<'_> {
     pub fn prerequisites(self, view: &View) -> Result<Prerequisites> {
         let seen = Some(self.catalog.seen_by(view));
-        let Some(trial) = self.trial((Some(view.id), seen), view.zone_name(), &view.sql)? else {
+        let Some(trial) =
+            self.trial((Some(view.id), seen), view.zone_name(), &view.sql, ZoneUses::default())?
+        else {
             return Ok(Prerequisites::default());
         };
         let own = trial.classes.iter().filter(|(id, _)| *id == view.id);
@@ -44,17 +75,26 @@ impl Portable<'_> {
         Ok(Prerequisites { keyed: trial.meanings.keys, classes })
     }
 
-    /// `shown` is the view's [`super::shown_definition`].
+    /// `shown` is the view's [`super::shown_definition`]. If some part cannot name the view's zone,
+    /// the text starts with a `WITH` query that does.
     pub fn view(self, view: &View, shown: &str) -> Result<String> {
-        let bind = |sql: &str| self.trial((Some(view.id), None), view.zone_name(), sql);
-        let text = self.respell(shown, parse_query, bind)?;
-        if self.prerequisites(view)?.keyed.is_empty() {
-            return Ok(text);
+        let zone = view.zone_name();
+        let bind = |sql: &str, uses| self.trial((Some(view.id), None), zone, sql, uses);
+        let Spelt { mut text, needs_zone } =
+            self.respell(shown, (zone, Zoning::Author), parse_query, bind)?;
+        if self.dump.is_some()
+            && !self.prerequisites(view)?.keyed.is_empty()
+            && let Some(typed) = self.with_own_types(view, &text)
+            && bind(&typed, ZoneUses::default())?.is_some()
+        {
+            text = typed;
         }
-        match self.with_own_types(view, &text) {
-            Some(typed) if bind(&typed)?.is_some() => Ok(typed),
-            _ => Ok(text),
-        }
+        if needs_zone { with_zone_query(&text, zone) } else { Ok(text) }
+    }
+
+    /// Takes off a query the `WITH` query that [`Portable::view`] may add, and gives its zone.
+    pub fn take_zone(query: &mut ast::Query) -> Result<Option<TimeZone>> {
+        take_zone_query(query)
     }
 
     /// A view that relies on a key is restored as a stub with the types that it has here. The query
@@ -78,55 +118,127 @@ impl Portable<'_> {
         (!text.ends_with(&end)).then(|| start + text + &end)
     }
 
-    pub fn check(self, table: &Table, check: &Check) -> Result<String> {
-        self.expression(table, &check.expression, Type::Bool, &check.zone)
+    /// This and the methods below give `None` if no text means the same from every zone.
+    pub fn check(self, table: &Table, check: &Check) -> Result<Option<String>> {
+        self.of_table(table, &check.expression, Type::Bool, zoning_of(check))
     }
 
-    pub fn default(self, table: &Table, column: &Column, text: &str) -> Result<String> {
-        let text = self.expression(table, text, column.ty, &column.default_zone)?;
-        after_default(text)
+    pub fn default(self, table: &Table, column: &Column, text: &str) -> Result<Option<String>> {
+        let zoning = (&*column.default_zone, Zoning::ConstantsOnly);
+        self.after_default(self.of_table(table, text, column.ty, zoning)?)
     }
 
-    pub fn domain_check(self, domain: &Domain, check: &Check) -> Result<String> {
-        self.over(&row_of(domain), &check.expression, Type::Bool, &check.zone)
+    pub fn domain_check(self, domain: &Domain, check: &Check) -> Result<Option<String>> {
+        self.over((None, &row_of(domain)), &check.expression, Type::Bool, zoning_of(check))
     }
 
-    pub fn domain_default(self, domain: &Domain, text: &str) -> Result<String> {
-        let Column { ty, default_zone, .. } = &domain.value;
-        after_default(self.over(&row_of(domain), text, *ty, default_zone)?)
+    pub fn domain_default(self, domain: &Domain, text: &str) -> Result<Option<String>> {
+        let zoning = (&*domain.value.default_zone, Zoning::ConstantsOnly);
+        self.after_default(self.over((None, &row_of(domain)), text, domain.value.ty, zoning)?)
     }
 
     /// Its value has type `ty`.
-    pub fn expression(self, table: &Table, text: &str, ty: Type, zone: &str) -> Result<String> {
-        self.over(&table.qualified_name().quoted(), text, ty, zone)
+    pub fn formula(self, table: &Table, formula: &Formula, ty: Type) -> Result<Option<String>> {
+        self.of_table(table, &formula.expression, ty, (&formula.zone, Zoning::ConstantsOnly))
     }
 
-    fn over(self, from: &str, text: &str, ty: Type, zone: &str) -> Result<String> {
+    /// `text` is the policy's [`Portable::condition`].
+    pub fn policy(self, table: &Table, of: &Condition, text: &str) -> Result<Option<String>> {
+        let from = (Some(table.id), &*table.qualified_name().quoted());
+        self.over(from, text, Type::Bool, (&of.zone, Zoning::Author))
+    }
+
+    /// For a text with no subquery.
+    fn of_table(
+        self,
+        table: &Table,
+        text: &str,
+        ty: Type,
+        zoning: (&str, Zoning),
+    ) -> Result<Option<String>> {
+        let bound =
+            || self.over((Some(table.id), &table.qualified_name().quoted()), text, ty, zoning);
+        // A catalog lists every check and default at once, and most have nothing to do with time.
+        if self.dump.is_none() && !may_have_time(table, text, ty) {
+            debug_assert!(bound().ok().is_none_or(|it| it.as_deref() == Some(text)), "{text}");
+            return Ok(Some(text.to_owned()));
+        }
+        bound()
+    }
+
+    fn over(
+        self,
+        (id, from): (Option<Space>, &str),
+        text: &str,
+        ty: Type,
+        (zone, zoning): (&str, Zoning),
+    ) -> Result<Option<String>> {
         let ty = nameable(ty);
-        let bind = |text: &str| {
-            self.trial((None, None), zone, &format!("SELECT CAST(({text}) AS {ty}) FROM {from}"))
+        let bind = |text: &str, uses| {
+            let sql = format!("SELECT CAST(({text}) AS {ty}) FROM {from}");
+            self.trial((id, None), zone, &sql, uses)
         };
-        self.respell(text, parse_expr, bind)
+        let Spelt { text, needs_zone } = self.respell(text, (zone, zoning), parse_expr, bind)?;
+        match self.dump {
+            _ if !needs_zone => Ok(Some(text)),
+            None => Ok(None),
+            // A dump cannot leave it out, so its maker must know which zone to restore in.
+            Some(own) if own.name() == zone || zoning == Zoning::Writer => Ok(Some(text)),
+            Some(own) => Err(SqlError::unsupported(format_args!(
+                "dumping {text} in time zone {}, though it works in {zone},",
+                own.name()
+            ))
+            .with_hint(format!(
+                "Dump and restore with PGTZ={zone}, or name the zone with AT TIME ZONE."
+            ))),
+        }
     }
 
     fn respell<T: VisitMut + Display>(
         self,
         text: &str,
+        (zone, zoning): (&str, Zoning),
         parse: impl Fn(&str) -> Result<T> + Copy,
-        bind: impl Fn(&str) -> Result<Option<Trial>> + Copy,
-    ) -> Result<String> {
-        let text = if_same(text, parse, bind, |tree, _| grammar::conform(tree))?;
-        let text = if_same(&text, parse, bind, |tree, trial| {
-            add_casts(tree, trial.meanings.casts.clone(), self.catalog);
-        })?;
-        with_offsets(text, parse, bind)
+        bind_with: impl Fn(&str, ZoneUses) -> Result<Option<Trial>> + Copy,
+    ) -> Result<Spelt> {
+        let bind = |text: &str| bind_with(text, ZoneUses::default());
+        let uses_of = |text: &str| -> Result<_> {
+            Ok(bind(text)?.map(|it| it.meanings.zones).unwrap_or_default())
+        };
+        let mut text = text.to_owned();
+        if self.dump.is_some() {
+            text = if_same(&text, parse, bind, |tree, _| grammar::conform(tree))?;
+            text = if_same(&text, parse, bind, |tree, trial| {
+                add_casts(tree, trial.meanings.casts.clone(), self.catalog);
+            })?;
+        }
+        let mut uses = uses_of(&text)?;
+        // PostgreSQL may not know a zone that a constant names.
+        if uses.constants > 0 || self.dump.is_some() {
+            text = with_offsets(text, parse, bind)?;
+            uses = uses_of(&text)?;
+        }
+        let named = match zoning {
+            _ if uses.others == 0 => None,
+            Zoning::ConstantsOnly => return Ok(Spelt { text, needs_zone: uses.constants > 0 }),
+            Zoning::Author => NamedZone::of(&TimeZone::parse(zone)?),
+            Zoning::Writer => Some(NamedZone::of_session()),
+        };
+        if let Some(named) = named
+            && let Some((new, trial)) =
+                name_zone(&text, &named, parse, |it| bind_with(it, ZoneUses::with_edits()))?
+        {
+            (text, uses) = (new, trial.meanings.zones);
+        }
+        Ok(Spelt { text, needs_zone: uses.constants + uses.others > 0 })
     }
 
     fn trial(
         self,
-        (id, catalog): (Option<Space>, Option<Catalog>),
+        (id, catalog): Setting,
         zone: &str,
         sql: &str,
+        zones: ZoneUses,
     ) -> Result<Option<Trial>> {
         interrupt::check()?;
         let stored = id
@@ -134,8 +246,32 @@ impl Portable<'_> {
             .and_then(|id| self.catalog.relation_by_id(id)?.as_view());
         let path = stored.map_or(self.extensions.search_path(), |view| &view.path).clone();
         let open = OpenView { id, catalog, path, zone: Some(TimeZone::parse(zone)?) };
-        Binder::new(self.catalog, self.extensions, Vec::new()).trial(open, sql)
+        let mut binder = Binder::new(self.catalog, self.extensions, Vec::new());
+        binder.meanings = Some(Box::new(Meanings { zones, ..Meanings::default() }));
+        binder.trial(open, sql)
     }
+
+    fn after_default(self, text: Option<String>) -> Result<Option<String>> {
+        let Some(text) = text else { return Ok(None) };
+        let is_whole = self.dump.is_none() || grammar::may_follow_default(&parse_expr(&text)?);
+        Ok(Some(if is_whole { text } else { format!("({text})") }))
+    }
+}
+
+/// False only if no part of `text` can be a date or a time. One would come from a column, from the
+/// type `ty` of the whole, or from a type, function or constant that has one of these words.
+fn may_have_time(table: &Table, text: &str, ty: Type) -> bool {
+    const WORDS: [&str; 7] = ["time", "date", "now", "age", "today", "tomorrow", "yesterday"];
+    let is_time = |ty: Type| ty.element().unwrap_or(ty).category() == 'D';
+    let text = text.to_ascii_lowercase().replace("\"\"", "\"");
+    let is_named = |it: &Column| text.contains(&it.name.to_ascii_lowercase());
+    is_time(ty)
+        || WORDS.iter().any(|word| text.contains(word))
+        || table.columns.iter().any(|column| is_time(column.ty) && is_named(column))
+}
+
+fn zoning_of(check: &Check) -> (&str, Zoning) {
+    (&check.zone, if check.follows_writer() { Zoning::Writer } else { Zoning::Author })
 }
 
 /// An enum's constant is no instant, so text will do for it.
@@ -146,11 +282,6 @@ fn nameable(ty: Type) -> Type {
 /// An item of `FROM` that has its one column.
 fn row_of(domain: &Domain) -> String {
     format!("(SELECT CAST(NULL AS {})) AS own (value)", nameable(domain.value.ty))
-}
-
-fn after_default(text: String) -> Result<String> {
-    let is_whole = grammar::may_follow_default(&parse_expr(&text)?);
-    Ok(if is_whole { text } else { format!("({text})") })
 }
 
 /// The new spelling is used only if it is found to mean the same.
