@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use daybook_catalog::{Catalog, ReadLogMode, Role, RoleId};
 use daybook_evidence::read_log::{Kind, MAX_REFUSED_BYTES, Record, put_parameter, type_names};
-use daybook_format::{Actor, ClusterVersion, Position};
+use daybook_format::{Actor, Position};
 use daybook_read_log::{Outlive, Provisional, ReadLog, Room, Ticket};
 use daybook_runtime::{block_on, timeout};
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, quote_identifier, text};
@@ -77,10 +77,10 @@ impl<'a> Asked<'a> {
         Self { is_of_own_schema: sight.has_own_schema, follows_write: sight.has_own_writes, ..self }
     }
 
-    fn kind(&self, shared: &Shared) -> Kind {
+    fn kind(&self) -> Kind {
         match () {
             () if self.is_of_own_schema => Kind::UnexplainedRead,
-            () if self.follows_write || !shared.has_version(ClusterVersion::SIXTH) => Kind::Read,
+            () if self.follows_write => Kind::Read,
             () => Kind::CommittedRead,
         }
     }
@@ -336,7 +336,7 @@ impl Job {
         {
             return None;
         }
-        Some(self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
+        Some(self.with_record(asked, (asked.kind(), Some(at)), |record| {
             caller.read_log().add_provisional(record, caller.allowance_for(record))
         }))
     }
@@ -379,7 +379,7 @@ impl Job {
             return Ok(None);
         }
         caller.check_allowance(today)?;
-        self.with_record(asked, (asked.kind(self.shared()), Some(at)), |record| {
+        self.with_record(asked, (asked.kind(), Some(at)), |record| {
             if may_block && caller.must_wait_to_read(today) {
                 let room = read_log.wait_for(Room::Usual);
                 block_on(caller.wait_for((Cause::Record, Cancel::Ends), room))?;
@@ -394,15 +394,13 @@ impl Job {
         (kind, position): (Kind, Option<Position>),
         add: impl FnOnce(&Record<'_>) -> T,
     ) -> T {
-        let meaning =
-            if self.shared().has_version(ClusterVersion::SIXTH) { asked.meaning } else { "" };
         add(&Record {
             actor: &self.caller.actor(&self.settings.person),
             statement: asked.sql,
             parameters: &asked.parameters(&self.context()),
             position,
             time_zone: if asked.is_in_utc { "UTC" } else { self.settings.zone.name() },
-            types: &(type_names(asked.types) + meaning),
+            types: &(type_names(asked.types) + asked.meaning),
             ..self.caller.record(kind)
         })
     }

@@ -99,12 +99,6 @@ impl Editor<'_, '_> {
         let found = found.or_else(|| holder().map(Relation::Table));
         let mut relation = found.ok_or_else(|| names::no_relation(&name))?;
         self.require_owner(relation.id(), &name.name)?;
-        if !matches!(
-            (&subject, &relation),
-            (Subject::Table | Subject::Column(_), Relation::Table(_))
-        ) {
-            self.require_schemas()?;
-        }
         *comment_in(&mut relation, &subject, &name)? = text;
         self.catalog.put_relation(relation);
         Ok(())

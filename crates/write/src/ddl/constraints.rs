@@ -126,9 +126,6 @@ impl Editor<'_, '_> {
         }
         if is_primary && self.is_new(id) {
             refuse_if(!wanted.descending.is_empty(), "DESC in a primary key")?;
-            if !include.is_empty() {
-                self.require_schemas()?;
-            }
             table.key_notes = wanted.notes(&table);
             (table.key, table.key_name) = (wanted.columns, name);
             self.catalog.put_relation(table);
@@ -254,7 +251,7 @@ impl Editor<'_, '_> {
         may_refer(parent.places_of(space).expect("the parent has that key"))?;
         let position = |place| columns.iter().position(|it| it == place);
         let mut declared = Vec::from_iter(own.iter().filter_map(position));
-        if declared.is_sorted() || !self.has_schemas()? {
+        if declared.is_sorted() {
             declared.clear();
         }
         let foreign = ForeignKey {

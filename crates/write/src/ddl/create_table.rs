@@ -85,7 +85,6 @@ pub(crate) fn create_table_for(
     refuse_if(outputs.is_empty(), "a table without columns")?;
     let mut id = None;
     let outcome = with_editor("CREATE TABLE AS", before, run, |editor| {
-        editor.require_schemas()?;
         id = editor.add_table(create)?;
         id.map_or(Ok(()), |id| editor.add_outputs(id, &create.columns, outputs))
     })?;

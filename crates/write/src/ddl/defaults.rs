@@ -27,7 +27,6 @@ impl Editor<'_, '_> {
             } => (Direction::Revoke, privileges, object_type, grantees),
             _ => return Err(SqlError::unsupported("WITH GRANT OPTION or GRANT OPTION FOR")),
         };
-        self.require_schemas()?;
         let (mut owners, mut schemas) = (Vec::new(), Vec::new());
         for option in &alter.options {
             match option {

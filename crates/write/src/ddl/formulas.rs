@@ -16,7 +16,6 @@ impl Editor<'_, '_> {
         written: &ast::Expr,
         wanted: Yield,
     ) -> Result<(Formula, BoundFormula)> {
-        self.require_schemas()?;
         let zone = self.zone();
         BoundFormula::check_new(self.definition_binder(), table, (written, &zone), wanted)?;
         let expression = stored_text(&checks::unqualified(unnested(written).clone()), parse_expr)?;

@@ -5,7 +5,7 @@ use daybook_catalog::{
 };
 use daybook_format::Space;
 use daybook_format::probe::planted;
-use daybook_query::{Edition, identifier};
+use daybook_query::identifier;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -66,19 +66,12 @@ impl Editor<'_, '_> {
         }
         for (relation, name) in self.objects(direction, objects)? {
             let is_revoke = direction == Direction::Revoke;
-            let (mut changed, on_columns) = self.privileges_on(relation, privileges, direction)?;
+            let (changed, on_columns) = self.privileges_on(relation, privileges, direction)?;
             let schema = self.catalog.schema_by_id(relation).cloned();
             let is_dropped = self.catalog.is_dropped(relation)
                 || schema.as_ref().is_some_and(|it| it.is_dropped);
             if let Some(schema) = schema.filter(|_| changed.contains(Privileges::USAGE)) {
-                // Before cluster version 6 every role has it, and none can lose it.
-                if self.has_schemas()?
-                    || is_revoke && matches!(privileges, ast::Privileges::Actions(_))
-                {
-                    self.put_schema(schema)?;
-                } else {
-                    changed -= Privileges::USAGE;
-                }
+                self.put_schema(schema)?;
             }
             let dropped = self.catalog.access(relation).filter(|_| is_dropped);
             if !self.catalog.owns(self.run.role, relation) {
@@ -122,7 +115,6 @@ impl Editor<'_, '_> {
         changed: Privileges,
         grantees: &[RoleId],
     ) -> Result<()> {
-        self.require_schemas()?;
         let cell = match self.catalog.table_by_id(relation) {
             Some(table) => Some(table.columns[names::place(table, column)?].cell),
             // Its columns' names are gone, so all of them lose the privilege.
@@ -182,7 +174,6 @@ impl Editor<'_, '_> {
                 }
             }
             Some(ast::GrantObjects::Databases(databases)) => {
-                self.require_schemas()?;
                 for name in databases {
                     if names::bare(name)? != "daybook" {
                         let message = format!("database \"{}\" does not exist", names::bare(name)?);
@@ -222,13 +213,6 @@ impl Editor<'_, '_> {
             && schema == "daybook"
             && let Some((_, id)) = spaces::GRANTABLE.iter().find(|(known, _)| *known == name)
         {
-            // 0.4.0 would neither honour such a grant nor revoke it.
-            if *id == spaces::FEED && !Edition::in_force(self.run.txn.snapshot())?.is_corrected() {
-                return Err(SqlError::unsupported(
-                    "a grant on daybook.changes, before cluster version 6,",
-                )
-                .with_hint("Finish the upgrade of every member, or grant SELECT on each table."));
-            }
             return Ok(vec![(*id, format!("daybook.{name}"))]);
         }
         let name = self.live_or_dropped(direction, written)?;

@@ -215,9 +215,6 @@ impl Editor<'_, '_> {
         wanted: Wanted,
     ) -> Result<()> {
         limits::check(table.indexes.len() + 1, MAX_INDEXES, "a table", "indexes")?;
-        if !wanted.included.is_empty() {
-            self.require_schemas()?;
-        }
         let space = self.new_space()?;
         table.indexes.push(Index {
             space,

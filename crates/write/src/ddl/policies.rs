@@ -19,7 +19,6 @@ use crate::names;
 impl Editor<'_, '_> {
     /// Like a `REVOKE`, the statement then returns once every projection has applied it.
     pub(super) fn security(&mut self, table: Space) -> Result<&mut RowSecurity> {
-        self.require_schemas()?;
         self.follow_up().everywhere = true;
         Ok(self.catalog.security_mut(table))
     }

@@ -170,11 +170,9 @@ impl Editor<'_, '_> {
             O::Login(login) => role.login = *login,
             O::SuperUser(superuser) => role.superuser = *superuser,
             O::BypassRLS(bypasses) => {
-                bypasses.then(|| self.require_schemas()).transpose()?;
                 role.bypasses_policies = *bypasses;
             }
             O::Inherit(inherits) => {
-                (!inherits).then(|| self.require_schemas()).transpose()?;
                 role.inherits_nothing = !inherits;
             }
             O::Password(password) => {

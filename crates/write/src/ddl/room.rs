@@ -1,6 +1,6 @@
 //! The catalog's limits that no one role may use up: its size, and the ids of relations.
 
-use daybook_format::{ClusterVersion, Space};
+use daybook_format::Space;
 use daybook_value::{Result, SqlError};
 
 use super::Editor;
@@ -30,9 +30,7 @@ impl Editor<'_, '_> {
     pub(super) fn find_room(&mut self) -> Result<()> {
         while let Err(refusal) = self.check_size() {
             let full = self.catalog.clone();
-            if self.cluster_version()? < Some(ClusterVersion::SEVENTH)
-                || !self.catalog.lapse_policies(self.run.txn.snapshot(), LAPSE_BYTES)?
-            {
+            if !self.catalog.lapse_policies(self.run.txn.snapshot(), LAPSE_BYTES)? {
                 return Err(refusal);
             }
             keys::write_catalog(self.run.txn, &full, &mut self.catalog)?;

@@ -65,7 +65,6 @@ impl Change {
 
 impl Editor<'_, '_> {
     pub(super) fn add_type(&mut self, name: &ast::ObjectName, kind: TypeKind) -> Result<()> {
-        self.require_schemas()?;
         let name = self.to_create(name)?;
         self.check_type_name(&name.schema, &name.name)?;
         let (id, schema) = (self.new_relation(&name)?, name.schema);

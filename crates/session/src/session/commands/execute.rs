@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, SearchPath};
-use daybook_format::ClusterVersion;
 use daybook_query::{Binder, Env, Expr, ast};
 use daybook_value::{Dependence, Result, SqlError, Type, Value};
 
@@ -91,10 +90,9 @@ impl Session {
         if lacks_position || arguments.iter().any(|it| it.expr.terms().any(is_receipt)) {
             return Ok(false);
         }
-        // 0.5.0 knows a request by such arguments' values, and not by their text.
+        // A record that 0.5.0 stored knows a request by such arguments' values, and not by their text.
         let Some((record, _)) = self.repeated_request()? else {
-            let has_no_id = self.settings().request_id.is_empty();
-            return Ok(has_no_id || self.shared().has_version(ClusterVersion::SEVENTH));
+            return Ok(true);
         };
         let job = &self.job(call.clone());
         let (as_given, shape) = (Fingerprint::of(job), Fingerprint::shape_of(job));

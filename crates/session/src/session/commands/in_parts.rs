@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use daybook_format::Position;
 use daybook_projection::ReadAt;
-use daybook_query::Edition;
 use daybook_runtime::Instant;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
@@ -45,13 +44,7 @@ impl Session {
         let [sql] = syntax::split(&sql).take(2).collect::<Vec<_>>()[..] else {
             return Err(not_for_parts());
         };
-        let fresh = self.caller().snapshot(ReadAt::Fresh).await?;
-        if !Edition::in_force(&fresh)?.is_corrected() {
-            return Err(SqlError::unsupported("daybook.in_parts, before cluster version 6,")
-                .with_hint("Finish the upgrade of every member."));
-        }
-        let floor = fresh.position();
-        drop(fresh);
+        let floor = self.caller().snapshot(ReadAt::Fresh).await?.position();
         let parts = Parts::new(name.into(), Progress::new(&self.job(call.clone()), sql));
         let (rows, position) = self.run_parts(&Arc::new(parts), sql, floor).await?;
         let at = Some(TrueAt::present(position));
