@@ -13,6 +13,7 @@ import catch_up
 import network
 import safety
 from checker import report
+from cleanups import cleaned
 from cluster import Cluster, node_names
 from findings import Findings, Rule
 from history import History
@@ -85,6 +86,7 @@ def run(cluster: Cluster, record: Path, options: argparse.Namespace) -> None:
     for watcher in watchers:
         watcher.start()
     time.sleep(options.calm)
+    before = cleaned(cluster)
     for fault in faults * options.rounds:
         fault()
         cluster.heal()
@@ -97,6 +99,8 @@ def run(cluster: Cluster, record: Path, options: argparse.Namespace) -> None:
         watcher.join()
     out.close()
     bench.kill()
+    if cleaned(cluster) <= before:
+        raise SystemExit("no cleanup ran during the faults; give it more --rounds")
 
 
 def main() -> None:

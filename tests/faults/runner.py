@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import network
+from cleanups import cleaned
 from cluster import SPARE, Cluster, node_names
 from exposed import ExposedCluster
 from nemesis import Nemesis
@@ -18,6 +19,8 @@ from tempest import Tempest
 
 HERE = Path(__file__).parent
 RECOVERY_SECONDS = 120
+#: Faults that go on for this long must have a cleanup among them.
+CLEANUP_SECONDS = 60
 
 
 def summon(options: argparse.Namespace) -> Nemesis:
@@ -40,7 +43,8 @@ def summon(options: argparse.Namespace) -> Nemesis:
 def torment(nemesis: Nemesis, options: argparse.Namespace) -> list[str]:
     """Causes every fault once, then more until the time is up."""
     cluster = nemesis.cluster
-    end = time.monotonic() + options.seconds
+    began, cleanups = time.monotonic(), {0}
+    end = began + options.seconds
     time.sleep(2)
     faults = nemesis.named(options.faults)
     for count, fault in enumerate(nemesis.plan(faults)):
@@ -52,11 +56,14 @@ def torment(nemesis: Nemesis, options: argparse.Namespace) -> list[str]:
         cluster.mark(HEALED)
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
             return [f"not every node served {RECOVERY_SECONDS} s after {fault.__name__} healed"]
+        cleanups.add(cleaned(cluster))
         time.sleep(options.calm)
         if options.upgrade_to:
             nemesis.upgrade_one(options.upgrade_to)
+    print("cleanups were seen after", len(cleanups) - 1, "faults")
+    lacks_cleanup = len(cleanups) == 1 and time.monotonic() - began > CLEANUP_SECONDS
     time.sleep(options.last_calm)
-    return []
+    return ["no cleanup ran during the faults"] * lacks_cleanup
 
 
 def run(options: argparse.Namespace) -> list[str]:

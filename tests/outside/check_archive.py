@@ -10,6 +10,9 @@ def check_archive(c: Case) -> None:
     for e in (*c.events["reads-left-stores"], *c.events["caches-fetched"]):
         c.check(e.kind, all(e.out), e)
         c.notes.append(f"{e.args[0]} was {e.out}.")
+    for e in c.events["cleanup-ran"]:
+        c.check(e.kind, any(e.out), e)
+        c.notes.append(f"The projections had cleaned up to {e.out}.")
     for e in c.events["published"]:
         asked, snapshot, _ = e.args
         if not c.faults_during(e.t0, e.t1):

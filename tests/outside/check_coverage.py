@@ -28,7 +28,7 @@ OWED = {
         two-positions""",
     "holds": """hold-or-period-saved, held-position-answers, period-has-cause, period-kept,
         55000-is-true""",
-    "rig": "converges, node-ended, entry-time-exact, YD001-time-is-future",
+    "rig": "converges, cleanup-ran, node-ended, entry-time-exact, YD001-time-is-future",
     "bench": "load-lasts",
     "verify": "folders",
     "archive": "restore-archive",

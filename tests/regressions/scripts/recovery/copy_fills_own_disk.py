@@ -22,6 +22,7 @@ import time
 from pathlib import Path
 
 import psycopg
+from cleanup import clean_up, make_garbage
 from rig import Cluster, daybook, run, wait_for
 
 CONTROL = bool(os.environ.get("CONTROL"))
@@ -85,8 +86,9 @@ def scenario(c: Cluster) -> list[str]:
     for key in range(600):
         db.execute("INSERT INTO scans VALUES (%s, %b)", (key, os.urandom(1 << 20)))
     # A cleanup leaves each store in one run, so that later merges need little spare room.
-    db.execute(f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})")
-    time.sleep(11)
+    make_garbage(db, 150)
+    clean_up(c, db, "proj1", "proj2")
+    time.sleep(5)  # The replaced files give their room back slowly.
     c.stop("proj2")
     for _ in range(80):
         db.execute("UPDATE stock SET count = count + 1")
@@ -100,8 +102,8 @@ def scenario(c: Cluster) -> list[str]:
         assert writer.exitcode == 0
     # Another cleanup, so that proj1 no longer has the same files as proj2.
     db.execute("DELETE FROM scans WHERE id % 50 = 0")
-    db.execute(f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})")
-    time.sleep(12)
+    clean_up(c, db, "proj1")
+    time.sleep(5)
     whole = megabytes(c.dir / "proj1")
     disk = whole * 7 // 5
     print(f"proj2 holds {megabytes(folder)} MB and proj1 {whole} MB; proj2's disk has {disk} MB")

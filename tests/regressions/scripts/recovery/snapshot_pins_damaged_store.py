@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
+from cleanup import clean_up, make_garbage
 from rig import Cluster, daybook, run, wait_for
 
 ROWS = 240
@@ -39,8 +40,9 @@ def scenario(c: Cluster) -> list[str]:
     for key in range(ROWS):
         db.execute("INSERT INTO scans VALUES (%s, %b)", (key, os.urandom(1 << 20)))
     # A cleanup leaves the store in one run, which no merge will read again.
-    db.execute(f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})")
-    time.sleep(15)
+    make_garbage(db, ROWS // 4)
+    clean_up(c, db, "proj1", "proj2")
+    time.sleep(5)  # The replaced files give their room back slowly.
     subprocess.run(["mount", "-o", f"remount,size={ROWS * 8 // 5}m", folder], check=True)
     with ThreadPoolExecutor() as pool:
         if os.environ.get("CONTROL") != "1":
