@@ -62,7 +62,7 @@ def pooled(url: str) -> Iterator[str]:
         if user:
             for path in [folder, *folder.iterdir()]:
                 shutil.chown(path, user)
-        command = ["/usr/sbin/pgbouncer", "--quiet", "pool.ini"]
+        command = [shutil.which("pgbouncer") or "/usr/sbin/pgbouncer", "--quiet", "pool.ini"]
         with subprocess.Popen(command, cwd=folder, user=user) as pool:
             try:
                 while not is_listening(listen):

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use daybook_query::ReadPoint;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, cell, text};
 
-use super::pooled::{Described, Shape};
+use super::pooled::{Described, Shape, goes_by_marks};
 use super::{Freshness, Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
 use crate::description::{doubtful, stale};
@@ -69,9 +69,7 @@ impl Session {
         let wanted = planned.as_ref().map_or(prepared, |planned| &planned.parameters);
         let mut possible = vec![wanted, prepared];
         let told = match &query.0.action {
-            Action::Planned(source)
-                if was_told_elsewhere(&statement) && self.goes_by_marks(source) =>
-            {
+            Action::Planned(source) if was_told_elsewhere(&statement) && goes_by_marks(source) => {
                 match self.shapes_told(source, Described::Parameters).await? {
                     None if self.guest.was_told_types() => {
                         return Err(stale(

@@ -247,14 +247,19 @@ impl Session {
     pub fn report_parameters(&mut self, mut report: impl FnMut(&str, &str)) {
         let current = &self.scopes.current;
         if !self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(reported, current)) {
-            current
-                .reported(self.reported.as_deref())
-                .for_each(|(name, value)| report(name, value));
+            for (name, value) in current.reported(self.reported.as_deref()) {
+                match name {
+                    "search_path" => {
+                        self.path_to_report(value).iter().for_each(|it| report(name, it))
+                    }
+                    _ => report(name, value),
+                }
+            }
             self.reported = Some(Arc::clone(current));
         }
         // A connection changes hands only between transactions.
         if self.status == TransactionStatus::Idle
-            && let Some(stamp) = self.guest.take_report(self.stamp_to_report())
+            && let Some(stamp) = self.guest.take_report(self.settings().stamp(&self.baseline))
         {
             report(STAMP, &stamp);
         }

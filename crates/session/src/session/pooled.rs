@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::bearers;
-use daybook_format::{ClusterVersion, Position};
+use daybook_format::Position;
 use daybook_query::ReadPoint;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 
 pub(super) use self::mark::Guest;
 use self::mark::Mark;
+pub(super) use self::shapes::goes_by_marks;
 pub use self::shapes::{Described, Descriptions, Shape};
 use super::{Freshness, Session};
 use crate::description::{Expected, stale};
@@ -29,14 +30,18 @@ impl Session {
     /// Call when a client has parsed a statement under a name of its own. A pooler that does not
     /// follow statements leaves it for the next client, who may mean another by that name.
     pub fn note_owner(&mut self, statement: &Statement) -> Result<()> {
-        if self.shared().has_version(ClusterVersion::SEVENTH) {
-            let mark = match self.guest.mark {
-                Some(mark) => mark,
-                None => Mark::new(self.age_of(statement)?),
-            };
-            statement.0.told.lock().owner = Some(self.guest.mark.insert(mark).identify());
-        }
+        let client = self.mark_for(statement)?.identify();
+        statement.0.told.lock().owner = Some(client);
         Ok(())
+    }
+
+    /// The client's mark, which begins with this statement if it has none.
+    fn mark_for(&mut self, statement: &Statement) -> Result<&mut Mark> {
+        let mark = match self.guest.mark {
+            Some(mark) => mark,
+            None => Mark::new(self.age_of(statement)?),
+        };
+        Ok(self.guest.mark.insert(mark))
     }
 
     /// Call before a statement is bound or described.
@@ -70,10 +75,7 @@ impl Session {
     ) -> Result<Option<Statement>> {
         let turn = self.guest.turn;
         let is_taken = statement.0.told.lock().taken.is_some_and(|it| it.0 == turn);
-        // Until there are marks, what the connection has told anyone is the only guard.
-        if is_taken && freshness == Freshness::Local
-            || !self.shared().has_version(ClusterVersion::SEVENTH)
-        {
+        if is_taken && freshness == Freshness::Local {
             return Ok(None);
         }
         let taken = Some((turn, self.shared().local_catalog()?.version()));
@@ -104,7 +106,7 @@ impl Session {
         let Action::Planned(source) = call.action() else {
             return self.expected_of_command(statement).await;
         };
-        if !self.goes_by_marks(source) {
+        if !goes_by_marks(source) {
             return Ok(expected);
         }
         // It fits only the past, where its columns have been found never to differ.

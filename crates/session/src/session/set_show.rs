@@ -3,16 +3,15 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use daybook_catalog::Catalog;
+use daybook_catalog::{Catalog, SearchPath};
 use daybook_format::ClusterVersion;
 use daybook_value::setting::{boolean, invalid};
-use daybook_value::{Result, SqlError, SqlState, Text, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::{Session, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::{
-    BLANK, POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
-    in_spaces,
+    POSITION, READ_ONLY, READ_ONLY_DEFAULT, ROLE, STAMP, Settings, Taken, announces_client,
 };
 use crate::syntax::{Command, SettingCall, SettingUse};
 use crate::transaction::Work;
@@ -66,11 +65,22 @@ impl Session {
             && !matches!(self.baseline.get("application_name"), Ok((_, "psql")));
     }
 
-    /// A pooler takes it to its other connections, which may be to projections of 0.5.0.
-    pub(super) fn stamp_to_report(&self) -> Text {
-        let stamp = self.settings().stamp(&self.baseline);
-        let is_understood = stamp == BLANK || self.shared().has_version(ClusterVersion::SEVENTH);
-        if is_understood { stamp } else { in_spaces(&stamp) }
+    /// PgBouncer puts the reported path into a `SET` as it is. So one that `set_config` or a login
+    /// has spelt in a way that SQL would read differently, or not at all, gets quotes.
+    pub(super) fn path_to_report(&self, given: &str) -> Option<String> {
+        // That `SET` would hide a change of hands from a projection of 0.6.0 in the same pool.
+        if !self.shared().has_version(ClusterVersion::EIGHTH) {
+            return None;
+        }
+        let path = &self.settings().search_path;
+        let reads_back = matches!(Command::parse(&format!("SET search_path={given}")),
+            Ok(Some(Command::Set { value: Some(value), .. }))
+                if SearchPath::parse(&value).is_ok_and(|read| read == *path));
+        Some(match path.iter().next() {
+            _ if reads_back => given.into(),
+            Some(_) => path.to_string(),
+            None => "\"\"".into(),
+        })
     }
 
     /// A pooler has given the connection to a client with this `DateStyle`.
@@ -87,7 +97,7 @@ impl Session {
         self.guest.reported = None;
         let baseline = Arc::clone(&self.baseline);
         let (own, given) = (self.settings().stamp(&baseline), self.pooling.stamp_of(date_style));
-        if given.is_none_or(|it| it != own && it != self.stamp_to_report()) {
+        if given.is_none_or(|it| it != own) {
             // If the labels may be this client's, it may neither use them nor go on without them.
             self.change(false, |settings| {
                 settings.change_hands(given.unwrap_or(&own), &baseline);

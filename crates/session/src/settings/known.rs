@@ -121,7 +121,7 @@ pub static KNOWN: &[Known] = &[
     // It takes effect through `Settings::take`.
     setting(super::ROLE, "none", Rule::Free),
     setting("row_security", "on", Rule::Parsed(row_security)),
-    setting("search_path", "\"$user\", public", Rule::Parsed(search_path)),
+    reported("search_path", "\"$user\", public", Rule::Parsed(search_path)),
     reported("server_encoding", "UTF8", Rule::Fixed),
     reported("server_version", SERVER_VERSION, Rule::Fixed),
     setting("server_version_num", "150000", Rule::Fixed),

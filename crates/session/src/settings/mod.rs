@@ -19,7 +19,7 @@ pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
 pub use self::role::{ActingRole, ROLE, Taken};
-pub use self::stamp::{BLANK, Pooling, STAMP, announces_client, in_spaces};
+pub use self::stamp::{Pooling, STAMP, announces_client};
 
 const MAX_CUSTOM_SETTINGS: usize = 1000;
 const MAX_SETTING_BYTES: usize = 8192;

@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_catalog::{Catalog, Role, RoleId};
-use daybook_format::ClusterVersion;
 use daybook_value::{Result, SqlError, SqlState};
 
 use super::Settings;
@@ -74,10 +73,6 @@ impl Caller {
                 name: name.into(),
                 is_superuser: today.is_superuser(self.role),
             });
-        }
-        if !self.engine.0.has_version(ClusterVersion::SIXTH) {
-            return Err(SqlError::unsupported("SET ROLE, before cluster version 6,")
-                .with_hint("Finish the upgrade of every member."));
         }
         let Role { id, superuser, .. } = *today.role_named(name).ok_or_else(|| {
             SqlError::invalid_parameter(format!("role \"{name}\" does not exist"))

@@ -13,13 +13,13 @@ use xxhash_rust::xxh3::Xxh3;
 use super::Settings;
 use super::known::PERSON;
 use super::label::Spent;
+use crate::syntax::{self, Command};
 
 /// PgBouncer takes this for `DateStyle`, while drivers, which match its case, leave it alone.
 pub const STAMP: &str = "datestyle";
-/// Of no labels. Nobody else spells it so, and earlier releases take it for the plain value.
-pub const BLANK: &str = "ISO,  MDY";
+/// Of no labels. Nobody else spells it so.
+const BLANK: &str = "ISO,  MDY";
 const PREFIX: &str = "ISO, MDY, daybook-";
-const LETTERS: [char; 6] = ['n', 'h', 'u', 'o', 'e', 'l'];
 
 /// Whether a client that is announced with no stamp surely has no labels.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -83,12 +83,12 @@ impl Settings {
     }
 
     pub fn is_stamp(date_style: &str) -> bool {
-        letters_of(date_style).is_some()
+        date_style == BLANK || date_style.starts_with(PREFIX)
     }
 
     /// Drops the labels, for a client that had this stamp.
     pub fn change_hands(&mut self, stamp: &str, baseline: &Self) {
-        let mut letters = letters_of(stamp).unwrap_or_default().into_iter();
+        let mut letters = stamp.strip_prefix(PREFIX).unwrap_or_default().chars();
         (self.request_id, self.reason) = Default::default();
         self.person = baseline.person.clone();
         self.fix(PERSON, &baseline.person);
@@ -104,33 +104,23 @@ impl Settings {
     }
 }
 
-/// A stamp's letters alone, as counts of spaces, which earlier releases pass over.
-pub fn in_spaces(stamp: &str) -> Text {
-    let place = |letter| LETTERS.iter().position(|&it| it == letter).unwrap_or_default();
-    let places = Vec::from_iter(letters_of(stamp).unwrap_or_default().into_iter().map(place));
-    let [id, reason, person] = places[..] else { return Text::new_static(BLANK) };
-    let (before, after) = (" ".repeat(id), " ".repeat(reason * LETTERS.len() + person));
-    format!("ISO{before},  {after}MDY").into()
-}
-
-/// `None` if it is no stamp.
-fn letters_of(date_style: &str) -> Option<Vec<char>> {
-    if let Some(rest) = date_style.strip_prefix(PREFIX) {
-        return Some(rest.chars().take(3).collect());
-    }
-    let (before, after) = date_style.strip_prefix("ISO")?.strip_suffix("MDY")?.split_once(",  ")?;
-    let count = |gap: &str| gap.bytes().all(|it| it == b' ').then_some(gap.len());
-    let (id, rest) = (count(before)?, count(after)?);
-    let places = [id, rest / LETTERS.len(), rest % LETTERS.len()];
-    places.into_iter().map(|place| LETTERS.get(place).copied()).collect()
-}
-
-/// Whether a script is spelt exactly as the one with which PgBouncer restores a `DateStyle`.
+/// Whether a script is one with which PgBouncer restores a client's settings, `DateStyle` among them.
+///
+/// Which settings it follows, their order and the quoting of their values all depend on its version
+/// and its configuration. But each statement is `SET name=value;` or `RESET name;`, with no gap.
 pub fn announces_client(script: &str) -> bool {
-    const SET: &str = ";SET DateStyle='";
-    script.ends_with("';")
-        && (script.starts_with(&SET[1..])
-            || script.starts_with("SET client_encoding='") && script.contains(SET))
+    if !script.starts_with("SET ") {
+        return false;
+    }
+    let (mut rest, mut sets_date_style) = (script, false);
+    for sql in syntax::split(script) {
+        let after = rest.strip_prefix(sql).and_then(|after| after.strip_prefix(';'));
+        let restores = || matches!(Command::parse(sql), Ok(Some(Command::Set { .. })));
+        let Some(after) = after.filter(|_| restores()) else { return false };
+        sets_date_style |= sql.starts_with("SET DateStyle='");
+        rest = after;
+    }
+    sets_date_style && rest.is_empty()
 }
 
 pub(super) fn left_behind(name: &str) -> SqlError {
@@ -138,4 +128,32 @@ pub(super) fn left_behind(name: &str) -> SqlError {
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(format!(
         "Behind a pooler, give it inside BEGIN with SET LOCAL. RESET {name} goes on without it."
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::announces_client;
+
+    #[test]
+    fn a_poolers_script_is_known_whatever_else_it_restores() {
+        for script in [
+            "SET DateStyle='ISO';",
+            "SET client_encoding='UTF8';SET DateStyle='ISO';SET TimeZone='UTC';",
+            "SET DateStyle='ISO';SET application_name='a;b';SET search_path=north;",
+            "SET DateStyle='ISO';SET search_path=\"$user\", \"a;b\";",
+            "SET DateStyle='ISO';RESET search_path;RESET jit;",
+        ] {
+            assert!(announces_client(script), "{script}");
+        }
+        for script in [
+            "SET DateStyle='ISO'",
+            "SET DateStyle = 'ISO';",
+            "SET DateStyle='ISO'; SET TimeZone='UTC';",
+            "SET DateStyle='ISO';SELECT 'a';",
+            "SET application_name=';SET DateStyle=''ISO'';';",
+            "SET search_path=north;",
+        ] {
+            assert!(!announces_client(script), "{script}");
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, PUBLIC, SearchPath};
-use daybook_format::{ClusterVersion, Position};
+use daybook_format::Position;
 use daybook_store::Reader;
 use daybook_value::{Column, Result, Type};
 use quick_cache::Weighter;
@@ -105,7 +105,7 @@ impl Session {
         let Action::Planned(source) = &statement.0.action else {
             return self.note_shared_command(statement).await;
         };
-        if !self.goes_by_marks(source) {
+        if !goes_by_marks(source) {
             return Ok(());
         }
         let now = self.age_of(statement)?;
@@ -168,8 +168,7 @@ impl Session {
     /// The columns of a `FETCH` or an `EXECUTE` have no history, so a hash of them is kept.
     async fn note_shared_command(&mut self, statement: &Statement) -> Result<()> {
         let Some((text, columns)) = self.shared_command(statement).await? else { return Ok(()) };
-        let now = self.age_of(statement)?;
-        let client = self.guest.mark.get_or_insert(Mark::new(now)).identify();
+        let client = self.mark_for(statement)?.identify();
         self.shared().descriptions.commands.insert((client, text), hash_of(&columns));
         Ok(())
     }
@@ -244,12 +243,6 @@ impl Session {
             paths.insert(id, path);
         }
         id
-    }
-
-    /// A projection of 0.5.0 would refuse a mark. A query of one fixed past has only one shape.
-    pub(in crate::session) fn goes_by_marks(&self, source: &Source) -> bool {
-        self.shared().has_version(ClusterVersion::SEVENTH)
-            && (source.is_write || !has_fixed_past(source))
     }
 
     /// Each shape in which the client may have had this part described, on any connection. With no
@@ -380,6 +373,11 @@ impl Session {
         let starts = self.caller().on_thread(move || definitions_of(&oldest, &names)).await??;
         Ok(starts.iter().flatten().all(|start| *start <= since))
     }
+}
+
+/// A query of one fixed past has only one shape.
+pub(in crate::session) fn goes_by_marks(source: &Source) -> bool {
+    source.is_write || !has_fixed_past(source)
 }
 
 fn names_in(planned: &Planned) -> impl Iterator<Item = String> {
