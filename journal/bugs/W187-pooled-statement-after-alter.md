@@ -55,7 +55,7 @@ Three more scripts showed state that was still kept with a connection. Now all o
 
 **Cost.** A client that names a statement gets a mark of its own, so PgBouncer 1.18 sends a `SET` whenever its connection changes hands.
 
-## An argument that may be from the older statement
+## Judging by values, in 0.6.0
 
 `second_prepare_revives_stale` saved 60 as 0: its client had a text described again, and then ran its older statement. No refusal mends that, since the client can keep that statement through any number of them. Only the end of its connection takes it away.
 
@@ -72,7 +72,7 @@ and missed a later path and expired history (`old_statement_still_saves_wrong_va
 
 **Test.** `older_statement_saves_other_value`.
 
-## What is left, and why no server can fix it
+## Why no server can serve both
 
 In each pair the server gets the same bytes, and the first client must be served.
 
@@ -86,7 +86,7 @@ In the first pair, PgBouncer gives both statements one name, since it names them
 Nor does an argument help if its column was dropped and added with another type of the same length, or is another table's under another path: then every value is in doubt. The wrong client may keep its old statement for any length of time, so a rule that ever serves the right one serves it too.
 `pooled_clients_recover_after_alter` is the right one. 0.5.0 passed the script on a pool of one connection only by refusing both for good.
 
-Two ways round were weighed, and not built:
+Two ways round were weighed for 0.6.0, and not built:
 
 - End a client's connection whenever it is told a second shape. Then each `ALTER` cuts off every client that uses the table, and no driver retries that.
 - Keep the old types until the client has been refused once. That passes the script, but not a client that is refused and still keeps its old statement.
@@ -94,6 +94,37 @@ Two ways round were weighed, and not built:
 
 So for results the choice is between that and a misreading: a server sees only the bytes, and can only answer, refuse or hang up. A refusal leaves the wrong client able to send the same bytes again.
 The third pair has no script, since its two sides differ only inside the pooler.
+
+## The rule of 0.7.0: hang up
+
+Judging by values left two scripts open, and could never cover a result, or a column that came back with another type of the same length. So the first way round was taken after all, narrowed to the clients that can be wrong.
+Once a client has been told two binary forms for one place of a text, by Describes of an unnamed or a pooled statement, its next binary use of that place ends its connection with `57P01`. The comparison of old and new values is gone.
+
+That needs to know what *this* client was told:
+
+| Option | Verdict |
+|---|---|
+| What the clients of one age were told, as in 0.6.0 | Without values to narrow it, one rolled-back `ALTER` would cut off every client of that age, and their next connections too |
+| Every form in the catalog's history since the client's age | It is right on any projection, but cuts off clients that were never told the old form (`untold_client_loses_connection`) |
+| A ledger for each client, on the projection | It is exact, but a restart or a second projection would not know the older description |
+| The ledger, with a count of its entries in the mark | Chosen. Where the counts agree it is exact. Where they do not, the history stands in |
+
+A mark from 0.6.0 has no count, so a client that stays connected through the upgrade goes by the history. Renewals moved into the ledger, since one that outlived its forms would vouch for the older statement.
+A column's name is part of its form: after `DROP note, ADD evening`, an older `SELECT *` would read one dose as another. tokio-postgres has an unnamed statement described after Bind, which is as good as describing the portal.
+
+**Cost.** A pooled client that has a statement described now has a mark of its own, so PgBouncer sends a `SET` whenever its connection changes hands. That was not timed.
+A client that really uses one text with two forms, by turns, is cut off each time: two tenants' tables that differ, or two cursors of one name. It has the bytes of the wrong client in the first pair above.
+
+**Limits.** The server gets no sign of these:
+
+- The third pair above: a pooler that follows neither statements nor `DateStyle`.
+- A pooled client whose ledger is incomplete, if the form that it was told elsewhere is not in its history: it was of another path, or of a transaction's own `ALTER`, or the client began under `daybook.as_of_position`.
+  Its mark and its Bind are those of a client that was told some other text there, and the mark has no room for a list.
+- A pooled client that itself sends `SET DateStyle='ISO';`, spelt exactly as PgBouncer announces a newcomer, between the two descriptions.
+
+**What failed.** At first such a newcomer went by the history from the age that it inherits. `pooled_clients_recover_after_alter` showed a new client cut off, and its successors would have been too.
+
+**Test.** `two_forms_end_connection`.
 
 **A lead that did not repeat.** JDBC's batches in autocommit were said to misread generated keys beside an `ALTER`. They were right after six kinds of change, with cold and warm statements, and in 648 batches that raced 60 changes of a type.
 

@@ -3,12 +3,13 @@
 //! A statement's columns depend on the position that it reads. So every result either brings its
 //! own description, or is compared with those that were sent before.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
-use daybook_value::{Column, Result, SqlError, SqlState, Type};
+use daybook_value::{Column, Result, SqlError, SqlState};
 
 const STALE: &str = "cached plan must not change result type";
-const DOUBTFUL: &str = "a binary argument may be from before its type changed";
+const DOUBTFUL: &str = "terminating connection because a statement was described in two ways";
 
 /// The columns that a result may have.
 #[derive(Clone, Debug)]
@@ -53,16 +54,16 @@ pub(crate) fn stale(detail: impl Into<String>) -> SqlError {
         .with_hint("Prepare the statement again. To read the past, write its position in the text.")
 }
 
-/// Its client was told both types, and may still hold a statement of each.
-pub(crate) fn doubtful(old: Type, new: Type) -> SqlError {
-    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, DOUBTFUL)
-        .with_detail(format!("It is one value as {old}, and another as {new}. Nothing was run."))
-        .with_hint("Connect again.")
+/// Its client has been told two forms for this parameter or column, and may hold a statement of each.
+pub(crate) fn doubtful(place: impl Display) -> SqlError {
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, DOUBTFUL)
+        .with_detail(format!("Its {place} has changed, and a binary value may have either form."))
+        .with_hint("Connect again. The statement was not run.")
 }
 
 /// Whether the connection must end with this error. Only that rids a client of its statements.
 pub fn is_doubtful(error: &SqlError) -> bool {
-    error.code == SqlState::FEATURE_NOT_SUPPORTED && error.message == DOUBTFUL
+    error.code == SqlState::ADMIN_SHUTDOWN && error.message == DOUBTFUL
 }
 
 /// Whether drivers should answer this error by preparing their statement again. It is about one

@@ -30,6 +30,11 @@ impl Input<'_> {
     }
 }
 
+/// The one type that stands for all whose values have the same bytes and meaning as those of `ty`.
+pub fn form(ty: Type) -> Type {
+    if ty.is_string() || matches!(ty, Type::Enum(_)) { Type::Text } else { ty.base() }
+}
+
 /// Reads a binary parameter or COPY field, and applies the modifier as assignment does.
 pub fn parse(ty: Type, bytes: &[u8]) -> Result<Value> {
     let as_text = |bytes| text::parse(ty, text::utf8(bytes)?, &Context::default());

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use daybook_query::ReadPoint;
-use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, cell, text};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, text};
 
-use super::pooled::{Described, Shape, goes_by_marks};
+use super::pooled::{Described, goes_by_marks};
 use super::{Freshness, Session, Then};
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
-use crate::description::{doubtful, stale};
+use crate::description::stale;
 use crate::errors::is_transient;
 use crate::settings::Settings;
 use crate::statement::Action;
@@ -93,13 +93,13 @@ impl Session {
     ) -> Result<Call> {
         let context = self.context();
         let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();
-        let superseded =
-            was_told_elsewhere(statement).then(|| self.shapes_superseded(statement)).flatten();
-        let types = (binary_types, superseded.as_deref().unwrap_or_default());
-        let read = || decode(statement, arguments, types, &context);
+        let read = || decode(statement, arguments, binary_types, &context);
         let (types, values) = match read_briefly(&self.shared().options.limits, bytes, read) {
             Some(decoded) => decoded?,
-            None => Box::pin(self.decode_on_thread(statement, arguments, types, &context)).await?,
+            None => {
+                Box::pin(self.decode_on_thread(statement, arguments, binary_types, &context))
+                    .await?
+            }
         };
         let given = Arguments::new(Origin::Bind(context), types, values);
         let mut call = Call::with(statement.clone(), given);
@@ -122,10 +122,9 @@ impl Session {
         &self,
         statement: &Statement,
         arguments: &[Argument<'_>],
-        (binary_types, superseded): (&[&[Type]], &[Shape]),
+        binary_types: &[&[Type]],
         context: &Context,
     ) -> Result<(Vec<Type>, Vec<Value>)> {
-        let superseded = superseded.to_vec();
         let types = Vec::from_iter(binary_types.iter().map(|it| it.to_vec()));
         let (statement, context) = (statement.clone(), context.clone());
         let copies: Vec<_> =
@@ -135,7 +134,7 @@ impl Session {
             decode(
                 &statement,
                 &arguments,
-                (&Vec::from_iter(types.iter().map(Vec::as_slice)), &superseded),
+                &Vec::from_iter(types.iter().map(Vec::as_slice)),
                 &context,
             )
         };
@@ -220,21 +219,10 @@ fn read_binary(mut types: impl Iterator<Item = Type>, bytes: &[u8]) -> Result<(T
     found
 }
 
-/// Whether bytes that were read as this value would be another, had they been encoded for `old`
-/// before an `ALTER` changed that type. Any other such change also changes their length.
-fn may_predate(old: Type, (ty, value): (Type, &Value), bytes: &[u8]) -> bool {
-    let is_altered = match ty {
-        Type::Numeric(_) => old.is_integer(),
-        _ => ty.is_string() && !old.is_string(),
-    };
-    let meant = || cell::convert(binary::parse(old, bytes)?, old, ty);
-    is_altered && meant().is_ok_and(|meant| meant != *value)
-}
-
 fn decode(
     statement: &Statement,
     arguments: &[Argument<'_>],
-    (binary_types, superseded): (&[&[Type]], &[Shape]),
+    binary_types: &[&[Type]],
     context: &Context,
 ) -> Result<(Vec<Type>, Vec<Value>)> {
     let count = arguments.len();
@@ -250,12 +238,6 @@ fn decode(
         };
         daybook_memory::check()?;
         let (ty, value) = read.map_err(|error| about_parameter(error, place))?;
-        if let Argument::Binary(bytes) = argument
-            && let mut olds = superseded.iter().map(|it| it.parameters[place])
-            && let Some(old) = olds.find(|&old| may_predate(old, (ty, &value), bytes))
-        {
-            return Err(doubtful(old, ty));
-        }
         values.push(value);
         types.push(ty);
     }

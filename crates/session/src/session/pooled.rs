@@ -1,5 +1,7 @@
 //! Statements that a pooler shares, whose client may have had its description on any connection.
 
+mod forms;
+mod ledger;
 mod mark;
 mod shapes;
 
@@ -15,7 +17,7 @@ use daybook_value::{Result, SqlError};
 pub(super) use self::mark::Guest;
 use self::mark::Mark;
 pub(super) use self::shapes::goes_by_marks;
-pub use self::shapes::{Described, Descriptions, Shape};
+pub use self::shapes::{Described, Descriptions};
 use super::{Freshness, Session};
 use crate::description::{Expected, stale};
 use crate::errors::unless_final;
@@ -39,7 +41,7 @@ impl Session {
     fn mark_for(&mut self, statement: &Statement) -> Result<&mut Mark> {
         let mark = match self.guest.mark {
             Some(mark) => mark,
-            None => Mark::new(self.age_of(statement)?),
+            None => Mark::new(self.age_of(statement)?, self.settings().as_of.is_some()),
         };
         Ok(self.guest.mark.insert(mark))
     }

@@ -19,6 +19,11 @@ use crate::input::Input;
 /// How PgBouncer names the statements that it prepares for all of its clients.
 const POOLED: &str = "PGBOUNCER_";
 
+/// Whether a client may run any of its statements of one text under this name.
+fn stands_for_several(name: &str) -> bool {
+    name.is_empty() || name.starts_with(POOLED)
+}
+
 /// Whether the client has already asked to end its request.
 pub fn is_sync_next(input: &Input) -> bool {
     let mut ahead = input.ahead().map(|frame| frame.tag);
@@ -58,7 +63,7 @@ impl Connection {
         before.filter(|_| !will_be_described).inspect(|before| statement.succeed(before));
         match name {
             "" if !will_be_described => self.session.note_undescribed(&statement),
-            _ if name.is_empty() || name.starts_with(POOLED) => {}
+            _ if stands_for_several(name) => {}
             _ => self.session.note_owner(&statement)?,
         }
         self.replace_statement(name, Some(statement));
@@ -87,7 +92,7 @@ impl Connection {
             let fresh = fresh.inspect_err(|_| self.session.note_failure_of(&statement))?;
             self.renew_statement(prepared, &mut statement, fresh);
         }
-        let bound = self.open_portal(name, (statement.clone(), is_pooled), fields).await;
+        let bound = self.open_portal(name, (statement.clone(), prepared), fields).await;
         bound.inspect_err(|_| self.session.note_failure_of(&statement))
     }
 
@@ -102,12 +107,17 @@ impl Connection {
     async fn open_portal(
         &mut self,
         name: Text,
-        (statement, is_pooled): (Statement, bool),
+        (statement, prepared): (Statement, &str),
         mut fields: Fields<'_>,
     ) -> Result<()> {
         let arguments = read_arguments(&mut fields, statement.parameters().len())?;
         let formats = fields.formats()?;
         fields.end()?;
+        let is_binary = |column| formats.of(column) == Format::Binary;
+        let doubt = match stands_for_several(prepared) {
+            true => self.session.check_forms(&statement, &arguments, is_binary)?.map(Box::new),
+            false => None,
+        };
         if let Expected::Columns(columns) = statement.expected()
             && !columns.is_empty()
         {
@@ -121,7 +131,8 @@ impl Connection {
             statement,
             formats,
             told: None,
-            is_pooled,
+            is_pooled: prepared.starts_with(POOLED),
+            doubt,
             is_description_due: false,
             state: State::Bound(call),
         })?;
@@ -190,6 +201,11 @@ impl Connection {
             self.session.note_shared_description(&typed, true).await?;
         } else {
             self.session.note_own_description(&typed, name).await?;
+        }
+        if stands_for_several(name) {
+            let columns = columns.as_deref().unwrap_or_default();
+            self.session.note_forms(&statement, typed.parameters(), columns).await?;
+            self.portals.clear_doubts(&statement);
         }
         self.out.parameter_description(typed.parameters());
         statement.note_parameters(typed.parameters());
@@ -286,6 +302,9 @@ impl Connection {
         let (statement, is_described) =
             (portal.statement.clone(), mem::take(&mut portal.is_description_due));
         let (formats, told) = (portal.formats.clone(), portal.told.clone());
+        if let Some(doubt) = portal.doubt.take().filter(|_| !is_described && told.is_none()) {
+            return Err(*doubt);
+        }
         let pooled = match &portal.state {
             State::Bound(call) if portal.is_pooled || statement.may_have_been_told() => {
                 Some(call.clone())

@@ -18,6 +18,8 @@ pub struct Portal {
     pub told: Option<Expected>,
     /// Its statement is one that a pooler shares among its clients.
     pub is_pooled: bool,
+    /// Ends the connection if it is run with no description of its own.
+    pub doubt: Option<Box<SqlError>>,
     /// A Describe waits for the Execute that follows it.
     pub is_description_due: bool,
     pub state: State,
@@ -82,6 +84,13 @@ impl Portals {
     pub fn follow(&mut self, old: &Statement, new: &Statement) {
         let portals = self.0.iter_mut().filter(|portal| portal.statement.is(old));
         portals.for_each(|portal| portal.statement = new.clone());
+    }
+
+    /// Call when a statement is described. A client that asks after Bind, as tokio-postgres does,
+    /// reads the portal's rows by that answer.
+    pub fn clear_doubts(&mut self, statement: &Statement) {
+        let portals = self.0.iter_mut().filter(|portal| portal.statement.is(statement));
+        portals.for_each(|portal| portal.doubt = None);
     }
 
     pub fn get(&mut self, name: &str) -> Result<&mut Portal> {

@@ -10,7 +10,7 @@ use daybook_format::ClusterVersion;
 use daybook_query::Expr;
 use daybook_store::Reader;
 use daybook_value::{
-    Cast, Coercion, Precision, Reading, Result, SqlError, SqlState, Type, cell, key,
+    Cast, Coercion, Precision, Reading, Result, SqlError, SqlState, Type, binary, cell, key,
     quote_identifier,
 };
 
@@ -166,6 +166,12 @@ impl Editor<'_, '_> {
             table.checks[number].expression =
                 checks::with_types_kept(&self.catalog, self.run.extensions, stored, tables)?;
             self.validate_check(&table, &table.checks[number], !in_place)?;
+        }
+        if binary::form(from) != binary::form(to) {
+            self.outcome.notices.push(format!(
+                "column \"{name}\" has another binary form now: clients that have used it through \
+                 pooled or unnamed statements will have to reconnect once"
+            ));
         }
         self.catalog.put_relation(table);
         Ok(())

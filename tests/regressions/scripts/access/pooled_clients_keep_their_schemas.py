@@ -29,6 +29,8 @@ def restoring(name: str, value: str | None) -> str:
 class Pool:
     def __init__(self, c: Cluster, size: int) -> None:
         servers = [c.connect() for _ in range(size)]
+        for server in servers:
+            server.prepare_threshold = None
         self.initial = self.reported(servers[0])
         self.servers = itertools.cycle([(it, dict(self.initial)) for it in servers])
 
@@ -73,12 +75,11 @@ def check() -> list[str]:
             }
             try:
                 for schema, client in clients.items():
-                    pool.turn(client, "RESET daybook.request_id", is_described=True)
                     try:
                         pool.turn(client, f"INSERT INTO rx VALUES ('{schema}')")
                     except psycopg.errors.ObjectNotInPrerequisiteState:
-                        pool.turn(client, "RESET ALL")
-                        client |= pool.login(schema) | {"DateStyle": client["DateStyle"]}
+                        # A newcomer cannot be told from the client that named the person.
+                        pool.turn(client, "RESET daybook.person")
                 for schema, sql in setters.items():
                     clients[schema] = dict(pool.initial)
                     pool.turn(clients[schema], "SELECT" if CONTROL else sql)

@@ -1,7 +1,7 @@
 """An older statement saves no other value after a change of path, of the horizon, or many of its table (P107).
 
 Steps: asyncpg with no cache prepares an insert. Its column changes from BIGINT to NUMERIC. It prepares the text again, runs that,
-and then runs the older statement with 5. Expected: 5, or an error. Got: 0.00000 was saved.
+and then runs the older statement with 5. Expected: 5, an error, or the end of the connection. Got: 0.00000 was saved.
 CONTROL=1 leaves those three changes out.
 """
 
@@ -33,8 +33,9 @@ async def work(c: Cluster) -> list[str]:
         for n in range(210 if case == "many" else 0):
             admin.execute(f"COMMENT ON TABLE {table} IS '{n}'")
         new = await db.prepare(sql)
-        await new.fetch(2)
-        await sharing.outcome(old.fetch(5))
+        await sharing.outcome(new.fetch(2))
+        if not db.is_closed():
+            await sharing.outcome(old.fetch(5))
         db.terminate()
         if rows := admin.execute(
             f"SELECT v::text FROM {table} WHERE v NOT IN (1, 2, 5)"

@@ -42,9 +42,10 @@ async def work(c: Cluster, port: int) -> list[str]:
         else:
             admin.execute(f"ALTER TABLE rx{n} ALTER dose TYPE {new}")
         await db.execute("BEGIN" if is_in_block else "SELECT")
-        await db.execute(sql, 2, plain)
-        if not is_pooled:
-            await db.execute(sql, 3, alike)
+        with contextlib.suppress(*([] if CONTROL else [asyncpg.ConnectionDoesNotExistError])):
+            await db.execute(sql, 2, plain)
+            if not is_pooled:
+                await db.execute(sql, 3, alike)
         with contextlib.suppress(asyncpg.PostgresError, asyncpg.InterfaceError):
             await insert.fetch(4, held)
             await db.execute("COMMIT")

@@ -1,9 +1,9 @@
-"""Behind PgBouncer 1.21 or later, only a stale client is refused, and only until it describes again (P107, P108).
+"""Behind PgBouncer 1.21 or later, only a stale client is refused, and only one that was told two forms is cut off (P107, P108).
 
 This plays that PgBouncer: it shares statements, sets each client's last DateStyle, and moves clients between two connections.
 Steps: two clients have a write described, whose argument and result then change type. One describes it again, and a third arrives.
 Then the same for a table that has other columns under another path.
-Expected: 60 is saved and read, or a stale client gets 0A000. No other is ever refused, nor a statement that the change left alone.
+Expected: 60 is saved and read. A stale client gets 0A000, and 57P01 once it has described again. No other is ever refused, nor a statement that the change left alone.
 CONTROL=1 changes nothing.
 """
 
@@ -27,11 +27,16 @@ TEXTS = [
 class Server(Wire):
     def __init__(self, c: Cluster) -> None:
         super().__init__(c)
+        self.cluster = c
         self.style, self.prepared = b"ISO, MDY", set[str]()
 
     def finish(self) -> dict[bytes, bytes]:
-        replies = list(iter(self.receive, (b"Z", b"I")))
-        for tag, body in replies:
+        replies = []
+        for tag, body in iter(self.receive, (b"Z", b"I")):
+            replies.append((tag, body))
+            if tag == b"E" and b"SFATAL\0" in body:
+                Server.__init__(self, self.cluster)
+                break
             if tag == b"S" and body.lower().startswith(b"datestyle\0"):
                 self.style = body.split(b"\0")[1]
         return dict(replies)
@@ -57,7 +62,8 @@ class Client:
         for tag, body in [*messages, (b"S", b"")]:
             server.send(tag, body.replace(b"NAME", name))
         replies = server.finish()
-        self.style = server.style
+        if b"SFATAL\0" not in replies.get(b"E", b""):
+            self.style = server.style
         return replies
 
     def describe(self) -> None:
@@ -68,6 +74,8 @@ class Client:
         sixty = struct.pack(FORMATS[int.from_bytes(told[b"t"][2:])], 60)
         bind = b"\0NAME" + struct.pack("!hhhi", 1, 1, 1, 8) + sixty + struct.pack("!hh", 1, 1)
         replies = self.turn(sql, (b"B", bind), (b"E", bytes(5)))
+        if b"C57P01\0" in replies.get(b"E", b""):
+            return "ended"
         if b"E" in replies:
             return "stale" if b"RevalidateCachedQuery" in replies[b"E"] else str(replies[b"E"])
         if b"T" not in told:
@@ -79,8 +87,8 @@ class Client:
 def check() -> list[str]:
     wrong = []
 
-    def expect(who: str, client: Client, is_stale: bool) -> None:
-        expected = ["stale" if is_stale and not CONTROL else "ok"] * 2 + ["ok"]
+    def expect(who: str, client: Client, outcome: str) -> None:
+        expected = ["ok" if CONTROL else outcome] * 2 + ["ok"]
         for _ in range(2):
             if (got := [client.ask(sql) for sql in TEXTS]) != expected:
                 wrong.append(f"{who}: expected {expected}, got {got}")
@@ -90,29 +98,37 @@ def check() -> list[str]:
         db.execute(f"""CREATE TABLE rx (id bigint, dose bigint); INSERT INTO rx VALUES (60, 60);
             CREATE SCHEMA north; CREATE TABLE north.rx AS SELECT id, dose::{other} FROM rx""")
         pool = itertools.cycle([Server(c), Server(c)])
-        asleep, awake, fresh, roving = (Client(pool) for _ in range(4))
+        asleep, awake, fresh, roving, untold, late = (Client(pool) for _ in range(6))
+        for client in untold, late:
+            client.turn(TEXTS[2], (b"D", b"SNAME"))
         for client in asleep, awake, roving:
             client.describe()
-            expect("before any change", client, False)
+            expect("before any change", client, "ok")
         roving.path = b"north"
-        expect("under another path", roving, True)
+        expect("under another path", roving, "stale")
         roving.describe()
-        expect("described under that path", roving, False)
+        expect("described under that path", roving, "ended")
         roving.path = b"public"
-        expect("back under the first path", roving, True)
+        expect("back under the first path", roving, "ended")
 
         if not CONTROL:
             db.execute("ALTER TABLE rx DROP dose, ADD dose float8 DEFAULT 60")
-        expect("a stale client", awake, True)
-        for who, client in ("one that has described again", awake), ("a new one", fresh):
+        expect("a stale client", awake, "stale")
+        for who, client, outcome in [
+            ("one that has described again", awake, "ended"),
+            ("an old one that was told only the new form", untold, "ok"),
+            ("a new one", fresh, "ok"),
+        ]:
             client.describe()
-            expect(who, client, False)
-        expect("one that slept through that", asleep, True)
+            expect(who, client, outcome)
+        expect("one that slept through that", asleep, "stale")
         db.execute(f"CALL daybook.advance_horizon({db.info.parameter_status('daybook.position')})")
         db.execute("CREATE TABLE later (id int)")
-        expect("one that slept past the horizon", asleep, True)
+        expect("one that slept past the horizon", asleep, "stale")
         asleep.describe()
-        expect("one that was renewed past the horizon", asleep, False)
+        expect("one that has described again past the horizon", asleep, "ended")
+        late.describe()
+        expect("an old one that was first told past the horizon", late, "ok")
         saved = db.execute("SELECT dose FROM rx UNION SELECT dose FROM north.rx").fetchall()
     return wrong + [f"60 was saved as {saved}"] * (saved != [(60,)])
 

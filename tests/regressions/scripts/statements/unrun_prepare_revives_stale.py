@@ -21,8 +21,9 @@ async def work(c: Cluster) -> list[str]:
     admin.execute("ALTER TABLE rx ALTER dose TYPE numeric")
     new = await db.prepare(INSERT)
     if os.environ.get("CONTROL") == "1":
-        await new.fetch(5)
-    await outcome(old.fetch(5))
+        await outcome(new.fetch(5))
+    if not db.is_closed():
+        await outcome(old.fetch(5))
     return [
         f"5 was saved as {dose}" for (dose,) in admin.execute("SELECT dose FROM rx WHERE dose <> 5")
     ]

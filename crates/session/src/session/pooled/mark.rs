@@ -9,9 +9,13 @@ use std::fmt;
 use daybook_format::Position;
 use daybook_value::Text;
 
+use super::ledger::SharedLedger;
 use crate::settings::Settings;
 
 const PREFIX: &str = ", told-";
+/// More tellings than a mark has room to count, or a number that is not known. PgBouncer silently
+/// skips a value of more than 125 bytes, which a stamp and a mark nearly fill.
+const UNCOUNTED: u16 = u16::MAX >> 2;
 
 /// A description was made under one path, with the schema of this position or a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,8 +29,14 @@ pub(super) struct Age {
 pub struct Mark {
     /// Of each description that has not been renewed.
     pub(super) age: Age,
-    /// What its renewals are kept under. 0 until it has one, so that most clients share a mark.
+    /// That age may not be its own, but that of a past position which it read, or of another client.
+    pub(super) is_backdated: bool,
+    /// What its ledger is kept under. 0 until it needs one, so that other clients share a mark.
     pub client: u64,
+    /// How often any projection has added to the forms in its ledger.
+    tellings: u16,
+    /// If not, it has been told only the first shape that each text has had from its age on.
+    pub(super) has_renewals: bool,
     /// A projection that is short of this may not know every type that it was told for a parameter.
     /// `ORIGIN` if it has been told none.
     pub typed_at: Position,
@@ -35,8 +45,25 @@ pub struct Mark {
 }
 
 impl Mark {
-    pub(super) fn new(age: Age) -> Self {
-        Self { age, client: 0, typed_at: Position::ORIGIN, leaves_types_open: false }
+    pub(super) fn new(age: Age, is_backdated: bool) -> Self {
+        Self {
+            age,
+            is_backdated,
+            client: 0,
+            tellings: 0,
+            has_renewals: false,
+            typed_at: Position::ORIGIN,
+            leaves_types_open: false,
+        }
+    }
+
+    /// Whether a ledger with so many has every form that the client has been told.
+    pub(super) fn has_tellings(&self, count: u16) -> bool {
+        self.tellings == count && count != UNCOUNTED
+    }
+
+    pub(super) fn count_telling(&mut self) {
+        self.tellings = UNCOUNTED.min(self.tellings + 1);
     }
 
     pub fn identify(&mut self) -> u64 {
@@ -46,7 +73,12 @@ impl Mark {
         self.client
     }
 
-    fn without_renewals(mut self) -> Self {
+    /// For a client that may be the one with this mark, or a pooler's newcomer.
+    fn inherited(mut self, is_pooled: bool) -> Self {
+        // Otherwise an old age could pass down a line of newcomers, and end each one's connection.
+        if is_pooled {
+            (self.tellings, self.is_backdated) = (0, true);
+        }
         if std::mem::take(&mut self.client) != 0 {
             self.identify();
         }
@@ -56,9 +88,12 @@ impl Mark {
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { age: Age { since, path }, client, typed_at, leaves_types_open } = *self;
-        let open = u8::from(leaves_types_open);
-        write!(f, "{PREFIX}{:x}-{path:x}-{client:x}-{:x}-{open}", since.get(), typed_at.get())
+        let Self { age: Age { since, path }, client, typed_at, .. } = *self;
+        let (since, typed_at, open) =
+            (since.get(), typed_at.get(), u8::from(self.leaves_types_open));
+        let rest =
+            self.tellings << 2 | u16::from(self.is_backdated) << 1 | u16::from(self.has_renewals);
+        write!(f, "{PREFIX}{since:x}-{path:x}-{client:x}-{typed_at:x}-{open}-{rest:x}")
     }
 }
 
@@ -66,12 +101,16 @@ impl fmt::Display for Mark {
 #[derive(Default)]
 pub struct Guest {
     pub(super) mark: Option<Mark>,
+    /// The ledger that it last wrote to, and whose that is. A direct client's is thus never evicted.
+    pub(super) ledger: Option<(u64, SharedLedger)>,
     /// Counts the moments at which the connection may have changed hands.
     pub(super) turn: u64,
     /// The stamp of its labels and the mark that a pooler would now take it to have, if known.
     pub reported: Option<(Text, Option<Mark>)>,
     /// It came with a stamp in PgBouncer's own spelling, which no direct client sends.
     pub is_behind_pgbouncer: bool,
+    /// Some client has come to this connection with a stamp.
+    has_had_stamp: bool,
     /// The script under way is spelt as asyncpg's `copy_records_to_table` spells it.
     pub is_asyncpgs_copy: bool,
 }
@@ -102,18 +141,30 @@ impl Guest {
     /// Takes on the client that a pooler has announced, and gives its `DateStyle` without the mark.
     pub fn arrive<'a>(&mut self, date_style: &'a str) -> &'a str {
         let (rest, mark) = date_style.split_once(PREFIX).unwrap_or((date_style, ""));
+        self.has_had_stamp |= Settings::is_stamp(rest);
         let mut numbers = mark.split('-').map_while(|it| u64::from_str_radix(it, 16).ok());
         self.mark = match [(); 5].map(|()| numbers.next()) {
-            [Some(since), Some(path), Some(client), Some(typed_at), Some(open)] => Some(Mark {
-                age: Age { since: Position::new(since), path },
-                client,
-                typed_at: Position::new(typed_at),
-                leaves_types_open: open != 0,
-            }),
+            [Some(since), Some(path), Some(client), Some(typed_at), Some(open)] => {
+                // A projection of 0.6.0 leaves the last number out.
+                let unknown = UNCOUNTED << 2 | u16::from(client != 0);
+                let rest = numbers.next().and_then(|it| it.try_into().ok()).unwrap_or(unknown);
+                Some(Mark {
+                    age: Age { since: Position::new(since), path },
+                    is_backdated: rest & 2 != 0,
+                    client,
+                    tellings: rest >> 2,
+                    has_renewals: rest & 1 != 0,
+                    typed_at: Position::new(typed_at),
+                    leaves_types_open: open != 0,
+                })
+            }
             _ if Settings::is_stamp(rest) => None,
             // The present client may have sent this itself. Its age is safe for a newcomer too.
             // JDBC never does, and each of its new connections would grow as old as the pool.
-            _ => self.mark.filter(|it| it.leaves_types_open).map(Mark::without_renewals),
+            _ => self
+                .mark
+                .filter(|it| it.leaves_types_open)
+                .map(|it| it.inherited(self.has_had_stamp)),
         };
         rest
     }

@@ -11,6 +11,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
+use super::ledger::Ledgers;
 use super::mark::{Age, Mark};
 use super::{MAX_DEFINITIONS, definitions_of};
 use crate::errors::unless_final;
@@ -20,7 +21,6 @@ use crate::syntax::Command;
 use crate::transaction::Work;
 use crate::{Expected, Session, Statement};
 
-const RENEWAL_BYTES: u64 = 32 << 20;
 const MAX_PATHS: usize = 1 << 12;
 const MAX_COMMANDS: usize = 1 << 16;
 const HISTORY_BYTES: u64 = 16 << 20;
@@ -35,6 +35,10 @@ impl Shape {
     fn of(planned: &Planned) -> Self {
         let columns = planned.columns.clone().unwrap_or_default();
         Self { parameters: planned.parameters.clone(), columns }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.parameters) + size_of_val(&*self.columns)
     }
 
     fn is(&self, parameters: &[Type], columns: &[Column]) -> bool {
@@ -54,7 +58,7 @@ pub enum Described {
 }
 
 /// A hash of a text, and of the types that were declared with it.
-type TextId = u128;
+pub(super) type TextId = u128;
 
 /// A text's shapes from an age on, up to the catalog of this version.
 type HistoryKey = (TextId, Age, Position);
@@ -64,18 +68,14 @@ struct ByMemory;
 
 impl<Key> Weighter<Key, Shapes> for ByMemory {
     fn weight(&self, _: &Key, shapes: &Shapes) -> u64 {
-        let bytes = |it: &Shape| size_of_val(&*it.parameters) + size_of_val(&*it.columns);
-        (128 + shapes.iter().flat_map(|all| all.iter()).map(bytes).sum::<usize>()) as u64
+        (128 + shapes.iter().flat_map(|all| all.iter()).map(Shape::bytes).sum::<usize>()) as u64
     }
 }
 
 /// What the marks of a projection's clients refer to.
 pub struct Descriptions {
     paths: Cache<u64, SearchPath>,
-    /// The one shape that a client was last told, where its mark does not show that.
-    renewals: Cache<(u64, TextId, Described), Shapes, ByMemory>,
-    /// The parameters that clients of one age were told for a text. Each may have kept any of them.
-    types_told: Cache<(TextId, Age), Shapes, ByMemory>,
+    pub(super) ledgers: Ledgers,
     commands: Cache<(u64, TextId), u64>,
     histories: Cache<HistoryKey, Shapes, ByMemory>,
     /// A text's first shape from an age on. A client with no renewal was told no other.
@@ -86,8 +86,7 @@ impl Default for Descriptions {
     fn default() -> Self {
         Self {
             paths: Cache::new(MAX_PATHS),
-            renewals: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
-            types_told: Cache::with_weighter(4096, RENEWAL_BYTES, ByMemory),
+            ledgers: Ledgers::default(),
             commands: Cache::new(MAX_COMMANDS),
             histories: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
             firsts: Cache::with_weighter(4096, HISTORY_BYTES, ByMemory),
@@ -110,16 +109,12 @@ impl Session {
         }
         let now = self.age_of(statement)?;
         let version = self.shared().local_catalog()?.version();
-        let mut mark = self.guest.mark.unwrap_or(Mark::new(now));
+        let mut mark = *self.mark_for(statement)?;
         if has_parameters && mark.typed_at == Position::ORIGIN {
             mark.typed_at = version;
         }
         mark.leaves_types_open |= has_parameters && !source.has_given_types;
         self.guest.mark = Some(mark);
-        if has_parameters && !statement.parameters().is_empty() {
-            let age = Age { path: now.path, ..mark.age };
-            self.note_types_told((id_of(source), age), statement.parameters());
-        }
         let columns = statement.0.description.clone().ok().flatten().unwrap_or_default();
         for part in
             [Described::Columns].into_iter().chain(has_parameters.then_some(Described::Parameters))
@@ -129,7 +124,8 @@ impl Session {
             {
                 continue;
             }
-            mark.identify();
+            let client = mark.identify();
+            mark.has_renewals = true;
             if has_parameters {
                 mark.typed_at = version;
             }
@@ -140,29 +136,9 @@ impl Session {
             self.guest.mark = Some(mark);
             let told =
                 Shape { parameters: statement.parameters().into(), columns: Arc::clone(&columns) };
-            self.shared()
-                .descriptions
-                .renewals
-                .insert((mark.client, id_of(source), part), Some([told].into()));
+            self.change_entry((client, id_of(source)), |entry, _| entry.renew(part, told));
         }
         Ok(())
-    }
-
-    fn note_types_told(&self, key: (TextId, Age), parameters: &[Type]) {
-        let told = &self.shared().descriptions.types_told;
-        let all = told.get(&key).flatten().unwrap_or_default();
-        if all.iter().all(|it| it.parameters != parameters) {
-            let new = Shape { parameters: parameters.into(), columns: Arc::default() };
-            told.insert(key, Some(all.iter().cloned().chain([new]).collect()));
-        }
-    }
-
-    /// Those that a client with a renewal may have been told here, under the present path.
-    pub(in crate::session) fn shapes_superseded(&self, statement: &Statement) -> Shapes {
-        let Action::Planned(source) = &statement.0.action else { return None };
-        let since = self.guest.mark.filter(|it| it.client != 0)?.age.since;
-        let path = self.path_id(&*self.shared().local_catalog().ok()?);
-        self.shared().descriptions.types_told.get(&(id_of(source), Age { since, path }))?
     }
 
     /// The columns of a `FETCH` or an `EXECUTE` have no history, so a hash of them is kept.
@@ -196,11 +172,11 @@ impl Session {
         else {
             return Ok(None);
         };
-        if !statement.is_shared() {
+        let Some(text) = id_of_command(command).filter(|_| statement.is_shared()) else {
             return Ok(None);
-        }
+        };
         let columns = unless_final(Box::pin(self.describe_statement(statement)).await)?.flatten();
-        Ok(columns.map(|it| (xxh3_128(format!("{command:?}").as_bytes()), it)))
+        Ok(columns.map(|it| (text, it)))
     }
 
     /// Call when a statement that is not shared is described. asyncpg uses two kinds of description
@@ -270,22 +246,21 @@ impl Session {
     async fn shapes_on_record(&self, source: &Arc<Source>, part: Described) -> Result<Shapes> {
         let latest = self.shared().projection.view().latest();
         let path = self.path_id(&*self.shared().catalogs.of(&latest)?);
-        let renewal =
-            |client| self.shared().descriptions.renewals.get(&(client, id_of(source), part));
+        let renewal = self.read_entry(id_of(source), |entry| entry.renewal(part)).flatten();
         let age = match self.guest.mark {
             Some(mark) if mark.typed_at > latest.position() => return Ok(None),
-            Some(mark) if let Some(told) = renewal(mark.client) => return Ok(told),
+            Some(_) if renewal.is_some() => return Ok(renewal),
             Some(mark) => mark.age,
             None => Age { since: latest.horizon(), path },
         };
         let shapes = self.shapes_from(source, age).await?;
-        if shapes.is_none() && self.guest.mark.is_some_and(|it| it.client == 0) {
+        if shapes.is_none() && self.guest.mark.is_some_and(|it| !it.has_renewals) {
             return Ok(self.shared().descriptions.firsts.get(&(id_of(source), age)).flatten());
         }
         Ok(shapes)
     }
 
-    async fn shapes_from(&self, source: &Arc<Source>, age: Age) -> Result<Shapes> {
+    pub(super) async fn shapes_from(&self, source: &Arc<Source>, age: Age) -> Result<Shapes> {
         let (known, latest) =
             (&self.shared().descriptions, self.shared().projection.view().latest());
         let today = self.shared().catalogs.of(&latest)?;
@@ -400,7 +375,13 @@ fn hash_of(columns: &[Column]) -> u64 {
     hash.digest()
 }
 
-fn id_of(source: &Source) -> TextId {
+/// `None` unless the command's description depends on a query.
+pub(super) fn id_of_command(command: &Command) -> Option<TextId> {
+    matches!(command, Command::Declare { .. } | Command::Fetch { .. } | Command::Execute { .. })
+        .then(|| xxh3_128(format!("{command:?}").as_bytes()))
+}
+
+pub(super) fn id_of(source: &Source) -> TextId {
     let mut hash = Xxh3::new();
     hash.update(source.sql.as_bytes());
     source.declared_types().iter().for_each(|ty| hash.update(&ty.oid().to_le_bytes()));
