@@ -48,7 +48,7 @@ class Server(Wire):
 
 class Client:
     def __init__(self, pool: Iterator[Server]) -> None:
-        self.pool, self.style, self.path = pool, b"ISO, MDY", b"public"
+        self.pool, self.style, self.path = pool, b"ISO,  MDY", b"public"
         self.told: dict[str, dict[bytes, bytes]] = {}
 
     def turn(self, sql: str, *messages: tuple[bytes, bytes]) -> dict[bytes, bytes]:
@@ -99,6 +99,7 @@ def check() -> list[str]:
             CREATE SCHEMA north; CREATE TABLE north.rx AS SELECT id, dose::{other} FROM rx""")
         pool = itertools.cycle([Server(c), Server(c)])
         asleep, awake, fresh, roving, untold, late = (Client(pool) for _ in range(6))
+        fresh.style = b"ISO, MDY"  # It logs in with its own, as JDBC does.
         for client in untold, late:
             client.turn(TEXTS[2], (b"D", b"SNAME"))
         for client in asleep, awake, roving:
