@@ -17,3 +17,6 @@ So a path that SQL would not read back the same is reported with quotes. `SHOW` 
 **During an upgrade** the path is reported only from cluster version 8. The pooler would otherwise set it on its connections to 0.6.0 too, whose projections would then miss a change of hands even with the default path.
 
 **Tests.** Neither Debian 12 nor conda-forge has this PgBouncer, so `access/pooled_clients_keep_their_schemas` replays its scripts. The project's other tests use Debian's 1.18, or any `pgbouncer` that is first on `PATH`.
+
+**Through the real one.** 1.26.2 was built from its source for a trial. psycopg and asyncpg clients in four schemas and one with an empty path, on pools of one and three, each kept their own path and person.
+Of the 33 scripts that use a pooler, 32 gave what they give through 1.18. `old_probe_refuses_uncached_load` often waits for the pool's only connection, on 0.6.0 too. That was not traced.
