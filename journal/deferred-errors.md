@@ -50,7 +50,7 @@ Of 3,573 such queries on 0.5.0, 509 had failed and now answer, and no rows chang
 
 - A query that fails may do so later, since a sort or a group reads all its input first.
 - A failed key is tried with every row. With 100,000 such keys, four of sixteen forms passed an 8 s timeout where they had failed in about 0.1 s or less.
-  So after 20 million tries a doubt is raised early, and a plan can decide that. The slowest form then took 6 s, in a debug build on a busy machine. `queries/failed_keys_fail_soon` holds this.
+  So after 20 million tries the statement is refused with `54000`, and a plan can decide that. The slowest form then took 6 s, in a debug build on a busy machine. `queries/failed_keys_fail_soon` holds this.
 - Each stored row has one more byte. An `EXISTS` over a join that can fail keeps that join's order, which may take a sort. Neither was measured in a release build.
 
 ## Left

@@ -29,9 +29,14 @@ So is an uncorrelated `IN` that can fail, if the view reads a setting or its rea
 But the `queryfix4` tester, a model, found that a policy or a scalar subquery then read the view for each outer row. With no bad row at all, a count went from 0.02 s to its time limit, which is worse.
 It also found that the `IN` was tried for every role, so that a superuser's lookup failed and a true old receipt was refuted. That is fixed.
 
-**Next to try.** Run such a view whole once for each statement, and hold conditions back only if a row is in doubt. Hiding the doubtful row, as a policy does, would give a short answer with no error.
-
-**Left.** A row whose own values make a condition fail can be spelt out. So can every row, if a joined lookup table has a bad key.
-
 **Tests.** `access/failing_function_probes_view`, and `queries/view_read_for_each_row`, `view_with_in_fails_for_its_owner` and `old_receipt_of_view_refuted`.
-`access/bad_row_opens_itself` and `bad_lookup_row_opens_view` are expected to fail, for those forms alone.
+
+## The rest, in 0.7.0
+
+0.6.0 left two forms. A row whose own values made a condition fail could be spelt out, and so could every row, if a joined lookup table had a bad key.
+A reviewer, a model, also found that a view's column quoted a hidden value in its error: of the next row, of a left-joined row, or of a column that the view does not show.
+
+**Fix.** [One trial of the view for each statement](../view-trial.md), and no value in any error of a view for a role that may not read its tables. `plan/steered.rs` is gone.
+
+**Tests.** `query/tests/query/hidden_rows.rs`, `access/view_errors_keep_secrets`, `queries/view_warns_of_scan`,
+`access/bad_row_opens_itself` and `bad_lookup_row_opens_view`.

@@ -20,10 +20,14 @@ Nothing can be moved above those steps. Running such a member whole in every pla
 **Tests.** `queries/error_by_replica_in_subquery` and `index_hides_error_in_grouping`, and the generated queries of `query/tests/query/failures.rs`.
 `queries/computed_column_makes_exists_quadratic`, `risky_join_forces_cross_product` and `guard_now_follows_outer_join` hold what the first attempt broke.
 
-**Still open: the limit on tries.** `queries/spent_tries_decide_outcome` shows it with 3,000 rows on each side. No fix was built, since each of three has a fault:
+**The limit on tries.** `queries/spent_tries_decide_outcome` showed it with 3,000 rows on each side. 0.6.0 left it open, since each of three fixes has a fault:
 
 | Way | Fault |
 |---|---|
 | No limit | A column of bad keys takes the square of the tables' size to report, as [R125](R125-bad-cast-under-policy-runs-on.md) did |
 | One doubtful row for each failed key | A later condition on the other side rejects the pairs only in a plan that starts from that side |
 | `54000` at the limit | The plan still decides, and the usual case, a wrong cast, loses its error |
+
+0.7.0 takes the third. A refusal is no answer, and plans already decide those for memory and time. The value's error is its detail, so a wrong cast is still named.
+`54000` also does not wait as a value's error does, so no later condition or policy can drop it. The detail first had the value too. But `readers()` takes a `54000` to have shown no row, so that was a read with no trace. Without the value, it needs no care beneath a view either.
+One seed of `failures.rs` turned out to reach the limit, under false estimates. It had passed only because that query fails in every plan.

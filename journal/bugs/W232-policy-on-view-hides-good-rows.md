@@ -8,6 +8,8 @@
 
 **Fix.** A view inside a policy is never read so. The conditions on it are the policy's, and its reader sees no error.
 
+Since [the trial of views](../view-trial.md), that holds only if the owner of the policy's table may read the view's tables. Otherwise the conditions may be the reader's own, and a bad row fails the statement before it starts.
+
 **Cost.** None measured. As in 0.5.0, a policy's `NOT EXISTS` hides a row whose own match fails.
 
 **Test.** `access/policy_on_view_hides_good_rows`.

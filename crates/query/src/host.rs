@@ -114,6 +114,12 @@ pub trait Host: Sync {
         true
     }
 
+    /// The same for the owner of a view, or of a table with policies.
+    fn shows_whole_to_owner(&self, owned: Space, table: Space) -> bool {
+        let today = self.occasion().map(|it| it.viewer().today);
+        today.is_some_and(|today| today.reads_whole(today.reader(owned), table))
+    }
+
     /// Without one, a statement that is under a policy is refused.
     fn occasion(&self) -> Option<&dyn Occasion> {
         None

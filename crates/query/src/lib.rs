@@ -38,6 +38,7 @@ mod scratch;
 mod statement;
 mod target;
 mod tree;
+mod view;
 
 pub use bind::{
     Aim, Binder, Bound, ColumnUse, HostCall, NamedType, Portable, Purpose, RelationUse, Typed,
@@ -64,6 +65,7 @@ pub use sqlparser::{self, ast};
 pub use statement::{OutputColumn, Pack, Plan, Sink};
 pub use target::Target;
 pub use tree::TableSlots;
+pub use view::is_read_whole;
 
 /// Runs one level of a recursion over a statement, on a new stack if this one is running out.
 #[inline]

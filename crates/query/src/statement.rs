@@ -14,6 +14,7 @@ use crate::env::Mode;
 use crate::exec::{self, Halt, Row};
 use crate::plan::{self, Planner, Step};
 use crate::tree::{Branch, Generator, JoinKind, Node, Source, Versions};
+use crate::view::FallibleView;
 use crate::{Env, Expr};
 
 /// Takes a query's rows, in order, on the thread that runs it. It may block, or fail.
@@ -44,6 +45,8 @@ pub struct Plan {
     /// The terms of conditions that are the same for every row, and that may fail. If one does,
     /// `direct` might have to read a whole table.
     constants: Vec<Expr>,
+    /// The views whose trial `direct` leaves out.
+    tried: Vec<Arc<FallibleView>>,
     /// Whether the outputs are the row's first slots, as for `SELECT *`.
     outputs_in_place: bool,
 }
@@ -60,6 +63,7 @@ impl Plan {
             direct = Some(Planner::blind().branch(query.clone())?.step).filter(Step::is_short);
         }
         let constants = if direct.is_some() { fallible_constants(&query.node) } else { Vec::new() };
+        let tried = query.node.views_with_trials().cloned().collect();
         let in_place =
             |(index, expr): (usize, &Expr)| expr.as_slot().is_some_and(|slot| slot.0 == index);
         let outputs_in_place = query.outputs.iter().enumerate().all(in_place);
@@ -71,6 +75,7 @@ impl Plan {
             is_guarded,
             direct,
             constants,
+            tried,
             outputs_in_place,
         })
     }
@@ -93,7 +98,7 @@ impl Plan {
                 Node::Scan(scan) if scan.versions == Versions::Live => {
                     return (scans_of(&self.query, &scan.table) == 1).then_some(&scan.table);
                 }
-                Node::Compute { input, .. } | Node::Fence(input) => input,
+                Node::Compute { input, .. } | Node::Fence(input, _) => input,
                 Node::Join(join) => {
                     &join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node
                 }
@@ -117,7 +122,9 @@ impl Plan {
     /// returns its number of rows. Otherwise the sink gets nothing: call [`Plan::execute`].
     pub fn try_direct(&self, env: &Env, sink: &mut Sink) -> Result<Option<u64>> {
         let Some(step) = &self.direct else { return Ok(None) };
-        if self.constants.iter().any(|term| term.eval(&[], env).is_err()) {
+        if self.constants.iter().any(|term| term.eval(&[], env).is_err())
+            || self.tried.iter().any(|view| view.is_trial_due(env))
+        {
             return Ok(None);
         }
         if step.is_point() {

@@ -12,6 +12,7 @@ use daybook_catalog::Table;
 use daybook_value::{Aggregate, Function, SetFunction, Text, Type, Value};
 
 use crate::expr::slots_of;
+use crate::view::FallibleView;
 use crate::{Expr, Slot, Slots, VirtualTable};
 
 #[derive(Clone, Debug)]
@@ -37,7 +38,9 @@ pub(crate) enum Node {
     Number { input: Box<Node>, slot: Slot },
     /// The same rows. No error from below quotes a value. Around a join, no condition from above
     /// gives an error for a row that the join drops.
-    Fence(Box<Node>),
+    ///
+    /// With a view, it is that view's top instead, and holds only for a restricted reader.
+    Fence(Box<Node>, Option<Arc<FallibleView>>),
     /// One branch after another.
     Append { slots: Vec<Slot>, branches: Vec<Branch> },
     /// The seed's rows, then each round's. A round finds the last one's rows in `work`.
@@ -426,7 +429,7 @@ impl Node {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::Number { input, .. }
-            | Self::Fence(input) => vec![input],
+            | Self::Fence(input, _) => vec![input],
             Self::Append { branches, .. } => branches.iter().map(|branch| &branch.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&seed.node, &round.node],
         }
@@ -442,7 +445,7 @@ impl Node {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::Number { input, .. }
-            | Self::Fence(input) => vec![input],
+            | Self::Fence(input, _) => vec![input],
             Self::Append { branches, .. } => branches.iter_mut().map(|it| &mut it.node).collect(),
             Self::Recursive { seed, round, .. } => vec![&mut seed.node, &mut round.node],
         }
@@ -480,6 +483,14 @@ impl Node {
         std::iter::from_fn(move || pending.pop().inspect(|node| pending.extend(node.inputs())))
     }
 
+    /// The views at or below it that have a trial, outside subqueries.
+    pub fn views_with_trials(&self) -> impl Iterator<Item = &Arc<FallibleView>> {
+        self.nodes().filter_map(|node| match node {
+            Self::Fence(_, view) => view.as_ref().filter(|it| it.has_trial()),
+            _ => None,
+        })
+    }
+
     /// Whether a second run may give other values.
     pub fn draws(&self) -> bool {
         self.nodes().flat_map(Self::exprs).any(Expr::is_volatile)
@@ -513,7 +524,7 @@ impl Node {
             }
             Self::Sort { input: _, keys: _, distinct_on: _ }
             | Self::Limit { input: _, offset: _, count: _, ties: _ }
-            | Self::Fence(_) => Vec::new(),
+            | Self::Fence(..) => Vec::new(),
         };
         OwnSlots { reads, fills }
     }
@@ -558,7 +569,11 @@ impl Node {
 
     /// Bounds the recursion of anything that walks or runs it.
     pub fn depth(&self) -> usize {
-        let stages = if let Self::Join(join) = self { join.members.len().max(1) } else { 1 };
+        let stages = match self {
+            Self::Join(join) => join.members.len().max(1),
+            Self::Fence(_, Some(_)) => 0,
+            _ => 1,
+        };
         let inputs = self.inputs().into_iter().map(Self::depth);
         let below = inputs.chain(self.exprs().into_iter().map(Expr::depth)).max();
         stages * STAGE_DEPTH + below.unwrap_or(0)

@@ -60,6 +60,10 @@ impl Host for ReceiptHost<'_> {
         self.asker.shows_whole(table)
     }
 
+    fn shows_whole_to_owner(&self, owned: Space, table: Space) -> bool {
+        self.asker.shows_whole_to_owner(owned, table)
+    }
+
     fn edition(&self) -> Result<Edition> {
         Ok(self.edition)
     }

@@ -27,6 +27,8 @@ pub struct Bound {
     pub locked: Vec<Locked>,
     /// Whether any of those views leaves rows out, or merges them.
     pub hides_rows: bool,
+    /// Whether one of them is read whole, for a role that may not read all of that view's tables.
+    pub reads_view_whole: bool,
     /// The ids of the host's tables that are read, each with the view that names it.
     pub virtual_tables: Vec<(u32, Option<Space>)>,
     /// Whether it, or a view beneath it, may ask what time it is.
@@ -208,6 +210,7 @@ impl Binder<'_> {
             locked: self.locked,
             views: self.expanded,
             hides_rows: self.hides_rows,
+            reads_view_whole: self.reads_view_whole,
             virtual_tables: self.virtual_tables,
             uses_clock: self.uses_clock,
             history: self.history,

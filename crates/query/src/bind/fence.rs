@@ -4,12 +4,16 @@
 //! view leaves out, an error could quote that row, or just by happening tell that it exists.
 //! The view's own columns are therefore computed only for the rows that it keeps.
 
+use std::sync::Arc;
+
 use daybook_value::Result;
 
 use super::group::compute;
+use super::query::slots_in;
 use super::{Binder, Query};
-use crate::expr::slots_of;
-use crate::tree::{Join, JoinKind, Member, Node};
+use crate::expr::{SubqueryKind, slots_of};
+use crate::tree::{Branch, Join, JoinKind, Member, Node};
+use crate::view::{FallibleView, Origins, Trial};
 use crate::{Expr, Slot, Slots};
 
 /// Columns that were taken out of a node, in the order in which they must be computed.
@@ -31,14 +35,53 @@ impl Binder<'_> {
         Ok(query)
     }
 
+    /// Marks the top of a view's query, if anything in it can fail.
+    pub(super) fn mark_if_fallible(&mut self, query: Query) -> Result<Query> {
+        let Query { node, columns } = self.materialize(query)?;
+        let origins = Origins::of(&node);
+        let doubt = origins.risk_to_rows(&node);
+        let failing_columns: Slots =
+            slots_in(&columns).into_iter().filter(|&it| origins.may_hold_failure(it)).collect();
+        if !doubt.exists() && failing_columns.is_empty() {
+            return Ok(Query { node, columns });
+        }
+        let hides_rows = node.nodes().any(|it| matches!(it, Node::Fence(_, None)));
+        let trial = if !(hides_rows && doubt.exists()) {
+            Trial::Needless
+        } else if node.draws() {
+            Trial::Held
+        } else {
+            let whole = Branch { node: node.clone(), outputs: Vec::new() };
+            Trial::Before(self.enclose(SubqueryKind::Array, whole, Vec::new())?)
+        };
+        let named_by = self.views.last().and_then(|outer| outer.id).or(self.policy_of);
+        let (tables, is_in_policy) = (origins.tables, self.policy_of.is_some());
+        let view = Arc::new(FallibleView {
+            tables,
+            failing_columns,
+            doubt,
+            trial,
+            named_by,
+            is_in_policy,
+        });
+        self.reads_view_whole |= view.is_read_whole();
+        if is_in_policy && view.has_trial() {
+            self.guards.tried.push(Arc::clone(&view));
+        }
+        Ok(Query { node: Node::Fence(Box::new(node), Some(view)), columns })
+    }
+
     /// Fences each join in a view's query that may leave rows out. A join within a join needs no
     /// fence of its own. A step that merges or picks rows gets one too, for its errors.
     fn put_up_fences(&mut self, node: &mut Node, is_in_join: bool) -> Result<()> {
-        self.hides_rows |= match &*node {
-            Node::Fence(..) => return Ok(()),
+        self.hides_rows |= match node {
+            Node::Fence(_, None) => return Ok(()),
+            Node::Fence(input, Some(_)) => {
+                return crate::with_stack(|| self.put_up_fences(input, is_in_join));
+            }
             Node::Join(join) if hides_rows(join) => true,
-            other if merges_or_picks(other) => true,
-            other => other.exprs().into_iter().any(Expr::has_subquery),
+            ref other if merges_or_picks(other) => true,
+            ref other => other.exprs().into_iter().any(Expr::has_subquery),
         };
         let (is_join, hides_rows) = match node {
             Node::Join(join) => (true, hides_rows(join)),
@@ -49,9 +92,9 @@ impl Binder<'_> {
         }
         if hides_rows && !is_in_join {
             let lifted = self.lift(node, Uses::default())?;
-            *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node))), compute);
+            *node = lifted.into_iter().fold(Node::Fence(Box::new(take(node)), None), compute);
         } else if merges_or_picks(node) {
-            *node = Node::Fence(Box::new(take(node)));
+            *node = Node::Fence(Box::new(take(node)), None);
         }
         Ok(())
     }
@@ -60,7 +103,9 @@ impl Binder<'_> {
     fn lift(&mut self, node: &mut Node, mut uses: Uses) -> Result<Lifted> {
         crate::with_stack(|| match node {
             Node::Join(join) => self.lift_from_join(join, uses),
-            Node::Fence(input) if merges_or_picks(input) => self.lift(input, uses),
+            Node::Fence(input, view) if view.is_some() || merges_or_picks(input) => {
+                self.lift(input, uses)
+            }
             Node::Sort { input, keys, .. } => {
                 uses.pinned.extend(slots_of(keys.iter().map(|key| &key.expr)));
                 self.lift(input, uses)

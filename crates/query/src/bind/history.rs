@@ -105,7 +105,7 @@ fn passes_on(node: &Node, slots: TableSlots) -> bool {
         Node::Scan(scan) => scan.slots == slots,
         Node::Join(_)
         | Node::Compute { .. }
-        | Node::Fence(_)
+        | Node::Fence(..)
         | Node::Sort { distinct_on: None, .. } => {
             crate::with_stack(|| node.inputs().into_iter().any(|input| passes_on(input, slots)))
         }
@@ -134,7 +134,7 @@ fn is_listing(mut node: &Node) -> bool {
                 _ => return false,
             },
             Node::Compute { input, .. }
-            | Node::Fence(input)
+            | Node::Fence(input, _)
             | Node::Sort { input, distinct_on: None, .. } => input,
             _ => return false,
         };

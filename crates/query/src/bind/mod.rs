@@ -88,6 +88,7 @@ pub struct Binder<'a> {
     locked: Vec<Locked>,
     expanded: Vec<Arc<View>>,
     hides_rows: bool,
+    reads_view_whole: bool,
     virtual_tables: Vec<(u32, Option<Space>)>,
     terms: usize,
     is_volatile: bool,
@@ -123,6 +124,8 @@ pub struct Binder<'a> {
     guards: Guards,
     /// In the binder of a policy's condition: that, after those whose lookups led to it.
     open_policies: Vec<Condition>,
+    /// There, the policy's table.
+    policy_of: Option<Space>,
     /// There, the view that names the policy's table.
     outer_view: Option<Space>,
     /// There, the slots that names have stood for.
@@ -201,6 +204,7 @@ impl<'a> Binder<'a> {
             locked: Vec::new(),
             expanded: Vec::new(),
             hides_rows: false,
+            reads_view_whole: false,
             virtual_tables: Vec::new(),
             terms: 0,
             is_volatile: false,
@@ -230,6 +234,7 @@ impl<'a> Binder<'a> {
             has_earlier_policies: false,
             guards: Guards::default(),
             open_policies: Vec::new(),
+            policy_of: None,
             outer_view: None,
             named_slots: Slots::new(),
             governed: None,

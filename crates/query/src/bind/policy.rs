@@ -123,6 +123,7 @@ impl<'a> Binder<'a> {
         }
         let mut own = Binder::new(today, &PolicyNames, Vec::new()).with_viewer(self.viewer);
         (own.outer_view, own.terms) = (self.open_view(), self.terms);
+        own.policy_of = Some(table.id);
         own.governed = Some(self.catalog);
         own.open_policies.clone_from(&self.open_policies);
         own.has_earlier_policies = self.has_earlier_policies;
@@ -143,6 +144,7 @@ impl<'a> Binder<'a> {
         guards.asks_roles |= inner.asks_roles;
         guards.tables.extend(inner.tables);
         guards.tests.extend(inner.tests);
+        guards.tried.extend(inner.tried);
         guards.columns.extend(columns.into_iter().chain(inner.columns));
         guards.views.extend(views.into_iter().chain(inner.views));
         guards.definitions_id = Some(today.definitions_id());

@@ -10,9 +10,9 @@ use super::compare::{comparable_types, fields};
 use super::expr::array_type;
 use super::{Binder, Typed, check_depth, refuse};
 use crate::expr::SubqueryKind;
-use crate::plan::{Planner, may_be_steered};
+use crate::plan::Planner;
 use crate::statement::is_simple;
-use crate::tree::{Branch, Node, STAGE_DEPTH};
+use crate::tree::{Branch, STAGE_DEPTH};
 use crate::{Comparison, Expr, Subquery};
 
 impl Binder<'_> {
@@ -74,8 +74,7 @@ impl Binder<'_> {
         self.has_steps_that_draw |= draws;
         let (is_of_policy, mut point) = (!self.open_policies.is_empty(), None);
         let query = Branch { node, outputs };
-        let is_steered = |node: &Node| matches!(node, Node::Fence(input) if may_be_steered(input));
-        if is_of_policy && is_simple(&query) && !query.node.nodes().any(is_steered) {
+        if is_of_policy && is_simple(&query) && query.node.views_with_trials().next().is_none() {
             let planned = Planner::blind().branch(query.clone())?;
             point = planned.step.is_point().then(|| Arc::new(planned));
         }

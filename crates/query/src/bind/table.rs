@@ -175,7 +175,7 @@ impl Binder<'_> {
                 for (column, declared) in query.columns.iter_mut().zip(&view.columns) {
                     column.name.clone_from(&declared.name);
                 }
-                query
+                self.mark_if_fallible(query)?
             }
             Some(found @ Relation::Sequence(_)) => self.sequence(&found.qualified_name())?,
             None | Some(Relation::Type(_)) => match (

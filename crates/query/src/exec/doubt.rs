@@ -17,7 +17,7 @@ use crate::tree::SortKey;
 use crate::{Env, Expr, Slot, Slots};
 
 /// A failed key is tried with every row, so a column of them would take the square of a table's size.
-/// After this many, a doubt is raised as soon as its row leaves a join or would be stored.
+/// After this many, the statement is refused once a doubtful row leaves a join or would be stored.
 const MOST_WASTED_ROWS: usize = 20_000_000;
 
 /// What a doubtful row that leaves a join counts for, since it may be stored.
@@ -50,8 +50,23 @@ impl Env<'_> {
     #[inline]
     pub(super) fn may_keep(&self, doubt: &Doubt) -> Result<()> {
         let is_due = || self.has_wasted_enough() && !self.has_hidden_rows.load(Relaxed);
-        doubt.as_ref().filter(|_| is_due()).map_or(Ok(()), |it| Err(raised(it)))
+        doubt.as_ref().filter(|_| is_due()).map_or(Ok(()), |it| Err(out_of_tries(it)))
     }
+}
+
+/// Another plan may never need that value, so its error is not the statement's answer. The value itself
+/// is left out, since the record of reads takes a `54000` to have shown no row.
+#[cold]
+fn out_of_tries(failure: &Failure) -> SqlError {
+    let what = match failure.message.split_once(':') {
+        Some((head, _value)) if head.starts_with("invalid input syntax for type") => head,
+        _ => "an expression failed on a value",
+    };
+    let message =
+        format!("the statement has tried {MOST_WASTED_ROWS} rows for join keys that failed");
+    SqlError::limit(message)
+        .with_detail(format!("{what} (SQLSTATE {})", failure.code.as_str()))
+        .with_hint("To see the value, select the key's expression from its table alone.")
 }
 
 impl Row {
@@ -122,10 +137,10 @@ impl<'a> Stream<'a> {
     /// For a join's finished rows, if no view can hide them.
     pub(super) fn with_bounded_doubts(self, env: &'a Env) -> Self {
         self.each(|row, out| {
-            if row.doubt.is_some() {
+            if let Some(failure) = &row.doubt {
                 env.waste_in_sight(JOINED_ROW_WEIGHT);
                 if env.has_wasted_enough() {
-                    row.require_sure()?;
+                    return Err(out_of_tries(failure).into());
                 }
             }
             out(row)

@@ -48,13 +48,11 @@ use daybook_runtime::Instant;
 use daybook_value::{Result, SqlError, Value};
 
 pub(crate) use decode::Decoder;
-pub(crate) use fence::without_values;
 pub(crate) use hash_group::GroupCache;
 pub use parallel::map as map_in_parallel;
 pub(crate) use past::PastCache;
 pub(crate) use rescan::Rescan;
 pub(crate) use scan::ScanPlan;
-pub(crate) use simple::try_generator;
 pub(crate) use stamps::StampCache;
 pub use stamps::label_values;
 pub(crate) use start::StartCache;
@@ -303,10 +301,7 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
     } else {
         stream
     };
-    let stream = match &step.fenced {
-        Some(fenced) => fence::around(stream, fenced),
-        None => stream,
-    }?;
+    let stream = step.fenced.iter().fold(stream, |it, fence| fence::around(it, fence, row, env))?;
     if stream.parts > 1 {
         match &step.op {
             Op::Scan(scan) => run_ahead(&scan.filter, env),

@@ -227,18 +227,6 @@ pub(super) fn generate(
     }
 }
 
-/// Makes the first rows of a generator that reads no slot. Returns whether those were all.
-pub(crate) fn try_generator(generator: &Generator, env: &Env) -> Result<bool> {
-    const MOST_ROWS: usize = 10_000;
-    let width = generator.slots.iter().map(|slot| slot.0 + 1).max().unwrap_or_default();
-    let mut rows = 0;
-    Halt::finish(generate(generator, &[], &mut Row::new(width), env, &mut |_| {
-        rows += 1;
-        if rows < MOST_ROWS { Ok(()) } else { Err(Halt::Enough) }
-    }))?;
-    Ok(rows < MOST_ROWS)
-}
-
 /// Gives the functions' first rows together, then their second, with NULL for one that has ended.
 fn side_by_side(
     functions: &[SetFunction],

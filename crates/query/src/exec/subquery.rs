@@ -7,11 +7,12 @@ use std::sync::{Arc, OnceLock};
 use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::watch::are_small;
-use super::{Halt, Row, project, without_values};
+use super::{Halt, Row, project};
 use crate::expr::{SubqueryKind, sorted_set};
 use crate::plan::{Planned, Planner};
 use crate::policy::Noted;
 use crate::tree::Branch;
+use crate::view::without_values;
 use crate::{Comparison, Env, Expr, Subquery, with_stack};
 
 /// Threads read it for every row, so it takes no lock.
@@ -90,7 +91,6 @@ impl Subquery {
         let plan = || {
             Planner::new(env)
                 .beneath_fence(self.is_of_view || self.is_of_policy)
-                .of_policy(self.is_of_policy)
                 .branch(Branch { node: self.node.clone(), outputs: self.outputs.clone() })
                 .map_err(|error| self.discreet(error))
         };
@@ -107,11 +107,6 @@ impl Subquery {
             Ok(answer)
         };
         cached.answer.get_or_init(run).as_deref().map_err(Clone::clone)
-    }
-
-    /// Runs an uncorrelated one whole.
-    pub(crate) fn fails_alone(&self, env: &Env) -> bool {
-        self.only_answer(if self.is_of_policy { env.of_policies() } else { env }).is_err()
     }
 
     pub(crate) fn estimated_rows(&self, env: &Env) -> Result<f64> {

@@ -62,16 +62,24 @@ impl Expr {
         row: &'a [Value],
         env: &Env,
     ) -> Result<Cow<'a, Value>> {
-        let stand_in = |error| self.beyond_timestamps(other, row).map(Cow::Owned).ok_or(error);
+        let stand_in = |error| self.beyond_timestamps(other, row, env).map(Cow::Owned).ok_or(error);
         self.value(row, env).or_else(stand_in)
     }
 
-    /// A date that no timestamp can hold still compares with them all, as in PostgreSQL.
+    /// A date or a local time that no timestamp can hold still compares with them all, as in PostgreSQL.
     #[cold]
-    fn beyond_timestamps(&self, other: &Self, row: &[Value]) -> Option<Value> {
-        let (slot, cast) = Self::opposite_widened(self, other).and(self.as_widened_slot())?;
-        let Value::Date(date) = row[slot.0] else { return None };
-        let time = Timestamp(if date.0 < 0 { i64::MIN + 1 } else { i64::MAX - 1 });
+    fn beyond_timestamps(&self, other: &Self, row: &[Value], env: &Env) -> Option<Value> {
+        let (input, cast) = self.as_widened_time()?;
+        let is_early = match input.eval(row, env).ok()? {
+            Value::Date(date) => date.0 < 0,
+            Value::Timestamp(time) => time.0 < 0,
+            _ => return None,
+        };
+        // Two such values could not be told apart.
+        if other.as_widened_time().is_some() && other.eval(row, env).is_err() {
+            return None;
+        }
+        let time = Timestamp(if is_early { i64::MIN + 1 } else { i64::MAX - 1 });
         let has_zone = matches!(cast.to, Type::TimestampTz(_));
         Some(if has_zone { Value::TimestampTz(time) } else { Value::Timestamp(time) })
     }

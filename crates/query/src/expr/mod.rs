@@ -281,6 +281,17 @@ impl Expr {
         Some((input.as_slot().filter(|_| widens)?, cast))
     }
 
+    /// A date as a timestamp, or a local time as an instant. It fails only at the ends of time.
+    pub(crate) fn as_widened_time(&self) -> Option<(&Self, &Cast)> {
+        let Self::Cast { cast, input } = self else { return None };
+        let widens = matches!(
+            (cast.from, cast.to),
+            (Type::Date, Type::Timestamp(_) | Type::TimestampTz(_))
+                | (Type::Timestamp(_), Type::TimestampTz(_))
+        );
+        (widens && !input.slots().is_empty()).then_some((input, cast))
+    }
+
     /// The other side of a comparison, if just one is a widened slot. That one then cannot fail.
     fn opposite_widened<'e>(left: &'e Self, right: &'e Self) -> Option<&'e Self> {
         match (left.as_widened_slot(), right.as_widened_slot()) {
@@ -472,7 +483,7 @@ impl Expr {
 }
 
 /// A longer pattern can pass the limit on a LIKE's steps, and one that ends in `\` is wrong.
-fn is_sound_pattern(pattern: &Value) -> bool {
+pub(crate) fn is_sound_pattern(pattern: &Value) -> bool {
     pattern.is_null() || pattern.as_str().is_some_and(|it| it.len() <= 256 && !it.ends_with('\\'))
 }
 

@@ -1,11 +1,14 @@
 //! Planning a view's fence, which keeps its reader's risky conditions away from the rows below it.
 
+use std::sync::Arc;
+
 use daybook_value::Result;
 
 use super::{Fenced, Planner, Step, Wanted};
 use crate::Expr;
-use crate::exec::without_values;
-use crate::tree::Node;
+use crate::expr::{defer, slots_of};
+use crate::tree::{Generator, Node, Source};
+use crate::view::{FallibleView, Trial, is_total, without_values};
 
 impl Planner<'_> {
     pub(super) fn fence(self, input: Node, mut wanted: Wanted) -> Result<Step> {
@@ -18,9 +21,7 @@ impl Planner<'_> {
             .any(|it| it.can_fail(&varying) || it.has_subquery());
         let is_plain = |it: &Expr| it.never_fails() && !it.reads_any(&risky);
         // Any other step passes on only conditions on what it shows of every row.
-        let is_steered = matches!(input, Node::Join(_)) && self.is_steered(&input);
         let mut held = match input {
-            Node::Join(_) if is_steered => wanted.hold_back(|_| false),
             Node::Join(_) => wanted.hold_back(is_plain),
             _ => Vec::new(),
         };
@@ -35,13 +36,55 @@ impl Planner<'_> {
                 }
             }
         }
-        let given = (may_fail || is_steered)
-            .then(|| Fenced { slots: Vec::from_iter(&wanted.slots & &varying), is_steered });
-        wanted.top.take_if(|_| is_steered);
+        let slots = Vec::from_iter(&wanted.slots & &varying);
         let mut step = self.beneath_fence(true).plan(input, wanted).map_err(without_values)?;
         step.may_be_hidden = self.is_beneath_fence;
-        step.fenced = given.or(step.fenced);
-        step.order.retain(|_| !is_steered);
+        step.fenced.extend(may_fail.then_some(Fenced { slots, view: None, is_held: false }));
+        Ok(step.filtered(held))
+    }
+
+    pub(super) fn fallible_view(
+        self,
+        mut input: Node,
+        view: Arc<FallibleView>,
+        mut wanted: Wanted,
+    ) -> Result<Step> {
+        let read = &wanted.slots | &slots_of(&wanted.filter);
+        if !view.doubt.exists() && view.failing_columns.is_disjoint(&read) {
+            return self.plan(input, wanted);
+        }
+        self.fold(&mut wanted.filter);
+        let varying = input.filled();
+        let on_trial = self.session.filter(|env| !view.is_in_policy && view.is_trial_due(env));
+        let (mut failed_trial, mut is_held) = (None, false);
+        match (on_trial, &view.trial) {
+            (Some(env), Trial::Before(whole)) => {
+                let failure = whole.eval(&[], env).err().map(defer).transpose()?;
+                failed_trial = failure.map(|_| whole.clone());
+            }
+            (Some(_), Trial::Held) => is_held = true,
+            _ => {}
+        }
+        let held = if failed_trial.is_some() || is_held {
+            (wanted.first, wanted.top) = (None, None);
+            wanted.hold_back(|_| false)
+        } else if self.session.is_none_or(|env| view.is_restricted(env)) {
+            // Her own errors keep their values.
+            wanted.hold_back(|it| !it.can_fail(&varying) || it.terms().all(is_total))
+        } else {
+            Vec::new()
+        };
+        let slots = Vec::from_iter(&wanted.slots & &varying);
+        if let Some(whole) = failed_trial {
+            // A generator that fails gives one doubtful row, of unknown values.
+            let slots = Vec::from_iter(varying);
+            input = Node::Generate(Generator { source: Source::Work, args: vec![whole], slots });
+        }
+        let mut step = self.plan(input, wanted).map_err(|error| match self.session {
+            Some(env) => view.discreet(error, env),
+            None => error,
+        })?;
+        step.fenced.push(Fenced { slots, view: Some(view), is_held });
         Ok(step.filtered(held))
     }
 }

@@ -95,7 +95,7 @@ pub(super) fn suits(input: &Node, rows: usize, env: &Env) -> bool {
         Node::Join(_)
         | Node::Compute { .. }
         | Node::Sort { .. }
-        | Node::Fence(_)
+        | Node::Fence(..)
         | Node::Window { .. } => true,
         _ => false,
     };
@@ -126,7 +126,7 @@ fn leading_key(node: &Node) -> Option<SortKey> {
             let by_partition = window.partition.first().cloned().map(SortKey::ascending);
             by_partition.or(window.order.first().cloned()).filter(|it| it.expr.as_slot().is_some())
         }
-        Node::Compute { input, .. } | Node::Fence(input) => leading_key(input),
+        Node::Compute { input, .. } | Node::Fence(input, _) => leading_key(input),
         Node::Join(join) => {
             leading_key(&join.members.first().filter(|it| it.kind == JoinKind::Inner)?.node)
         }
@@ -148,7 +148,7 @@ fn limit_below_windows(mut node: &mut Node, key: &SortKey, limit: Expr) -> bool 
             }
             Node::Sort { distinct_on, .. } => distinct_on.is_none(),
             Node::Join(join) => matches!(&join.members[..], [only] if only.kind == JoinKind::Inner),
-            other => matches!(other, Node::Compute { .. } | Node::Fence(_)),
+            other => matches!(other, Node::Compute { .. } | Node::Fence(..)),
         };
         if !passes {
             return false;

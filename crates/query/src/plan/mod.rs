@@ -17,7 +17,6 @@ mod scan;
 mod shape;
 mod sound;
 mod span;
-mod steered;
 mod step;
 mod top;
 mod unnest;
@@ -28,7 +27,6 @@ pub(crate) use explain::explain;
 pub(crate) use path::{Path, Tail, is_fixed, paths};
 pub(crate) use shape::Shape;
 pub(crate) use span::Span;
-pub(crate) use steered::may_be_steered;
 pub(crate) use step::{Fenced, JoinStep, Method, Op, Planned, Step, cost};
 pub(crate) use top::{MOST_TOP_ROWS, Shortcut, Ties, Walk};
 
@@ -43,15 +41,13 @@ use crate::{Env, Expr, Rewrite, Slot, Slots, with_stack};
 pub(crate) struct Planner<'a> {
     /// Without one, there are no estimates, and the steps suit any execution.
     env: Option<&'a Env<'a>>,
-    /// Gives the settings. Without one, whoever runs the steps must first try their constants.
+    /// Gives the settings. Without one, whoever runs the steps must first try their constants,
+    /// and see that no view's trial is due.
     session: Option<&'a Env<'a>>,
     /// Set while planning a second way to run a join's member, whose own members then get none.
     /// Otherwise nested subqueries would take exponential time to plan.
     is_second_try: bool,
     is_beneath_fence: bool,
-    is_of_policy: bool,
-    /// Set while judging a view over a table that its reader may not read.
-    keeps_secrets: bool,
 }
 
 /// What a node's consumer needs of it.
@@ -98,19 +94,8 @@ impl<'a> Planner<'a> {
         Self { session: Some(env), ..Self::blind() }
     }
 
-    pub fn of_policy(self, is_of_policy: bool) -> Self {
-        Self { is_of_policy, ..self }
-    }
-
     pub fn blind() -> Self {
-        Self {
-            env: None,
-            session: None,
-            is_second_try: false,
-            is_beneath_fence: false,
-            is_of_policy: false,
-            keeps_secrets: false,
-        }
+        Self { env: None, session: None, is_second_try: false, is_beneath_fence: false }
     }
 
     pub fn beneath_fence(self, is_beneath_fence: bool) -> Self {
@@ -150,7 +135,8 @@ impl<'a> Planner<'a> {
                 self.limit(*input, [offset, count], ties, wanted)
             }
             Node::Append { slots, branches } => self.append(slots, branches, wanted),
-            Node::Fence(input) => self.fence(*input, wanted),
+            Node::Fence(input, None) => self.fence(*input, wanted),
+            Node::Fence(input, Some(view)) => self.fallible_view(*input, view, wanted),
             Node::Number { input, slot } => {
                 let held = wanted.hold_back(|_| false);
                 let carried = carried(&input, &wanted.slots);

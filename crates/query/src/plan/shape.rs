@@ -134,7 +134,7 @@ impl Walk {
             }
             Node::Recursive { distinct, .. } => self.parts.push(Part::Number((*distinct).into())),
             Node::Limit { ties, .. } => self.exprs(ties.iter().map(|key| &key.expr))?,
-            Node::Compute { .. } | Node::Number { .. } | Node::Fence(_) | Node::Append { .. } => {}
+            Node::Compute { .. } | Node::Number { .. } | Node::Fence(..) | Node::Append { .. } => {}
         }
         self.slots(node.own_slots().fills);
         self.exprs(node.exprs())?;

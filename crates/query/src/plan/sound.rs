@@ -1,6 +1,6 @@
 //! What is sure not to fail, so that a join need not prepare for it.
 
-use super::{Planner, may_be_steered};
+use super::Planner;
 use crate::tree::{JoinKind, Member, Node};
 use crate::{Expr, Slots, with_stack};
 
@@ -33,10 +33,10 @@ fn sound_slots(node: &Node) -> Slots {
         Node::Group { input, grouping } => {
             &sound_slots(input) & &grouping.keys.iter().copied().collect()
         }
-        Node::Fence(input) if may_be_steered(input) => Slots::new(),
+        Node::Fence(_, Some(view)) if view.has_trial() => Slots::new(),
         Node::Sort { input, distinct_on: None, .. }
         | Node::Window { input, .. }
-        | Node::Fence(input) => sound_slots(input),
+        | Node::Fence(input, _) => sound_slots(input),
         Node::Append { slots, branches } => {
             let mut sound: Slots = slots.iter().copied().collect();
             for branch in branches {

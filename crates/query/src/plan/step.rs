@@ -1,11 +1,13 @@
 //! What the planner gives the executor.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use daybook_value::Result;
 
 use crate::exec::{Decoder, ScanPlan};
 use crate::tree::{Generator, Grouping, JoinKind, Scan, SortKey, Source, Window};
+use crate::view::FallibleView;
 use crate::{Comparison, Env, Expr, Slot};
 
 /// Rough nanoseconds of one core, for each row. Only their ratios choose a plan; their sum
@@ -40,8 +42,8 @@ pub(crate) struct Step {
     pub order: Vec<Slot>,
     /// The rows given so far, when EXPLAIN ANALYZE counts them.
     pub seen: AtomicU64,
-    /// If it may fail for a row that a view leaves out.
-    pub fenced: Option<Fenced>,
+    /// The fences just above it, innermost first, if it may fail on a value that a view leaves out.
+    pub fenced: Vec<Fenced>,
     /// Its rows have passed all the conditions of a join.
     pub ends_join: bool,
     /// A view may yet leave its rows out.
@@ -52,8 +54,10 @@ pub(crate) struct Step {
 pub(crate) struct Fenced {
     /// Those that its rows give to the steps above.
     pub slots: Vec<Slot>,
-    /// A doubtful row shows none of them.
-    pub is_steered: bool,
+    /// If it is the top of this view, and so only for a restricted reader.
+    pub view: Option<Arc<FallibleView>>,
+    /// See [`crate::view::Trial::Held`].
+    pub is_held: bool,
 }
 
 #[derive(Debug)]
@@ -210,7 +214,7 @@ impl Step {
             cost,
             order: Vec::new(),
             seen: AtomicU64::new(0),
-            fenced: None,
+            fenced: Vec::new(),
             ends_join: false,
             may_be_hidden: false,
         }
@@ -262,7 +266,7 @@ impl Step {
     }
 
     pub fn as_scan(&self) -> Option<&ScanPlan> {
-        if let (Op::Scan(scan), None) = (&self.op, &self.fenced) { Some(scan) } else { None }
+        if let (Op::Scan(scan), []) = (&self.op, &self.fenced[..]) { Some(scan) } else { None }
     }
 
     /// A scan that is not worth threads, and so can be run without being opened.

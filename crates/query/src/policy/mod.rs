@@ -22,6 +22,7 @@ pub use self::occasion::Occasion;
 pub(crate) use self::occasion::{PolicyNames, call};
 pub use self::row_test::RowTest;
 pub(crate) use self::row_test::Term;
+use crate::view::FallibleView;
 use crate::{ColumnUse, Env, RelationUse};
 
 /// Whom a statement is bound for.
@@ -45,6 +46,8 @@ pub struct Guards {
     /// Every table that it reads or writes, and those that their policies read.
     pub(crate) tables: Vec<Guarded>,
     pub(crate) tests: Vec<Arc<RowTest>>,
+    /// The views that they read, and that have a trial.
+    pub(crate) tried: Vec<Arc<FallibleView>>,
     /// The tables and views that the policies read.
     pub lookups: Vec<RelationUse>,
     pub columns: BTreeSet<ColumnUse>,
@@ -131,6 +134,7 @@ impl Guards {
             return Ok(());
         }
         occasion::of(env)?.begin(self)?;
+        self.tried.iter().try_for_each(|view| view.try_for_policy(env.of_policies()))?;
         self.tests.iter().try_for_each(|test| test.try_fixed_parts(env))
     }
 }

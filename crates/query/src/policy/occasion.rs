@@ -1,6 +1,6 @@
 //! All that a policy may ask outside its row and its lookups. It is so little that a receipt can record it.
 
-use daybook_format::KeyRange;
+use daybook_format::{KeyRange, Space};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Guards, Viewer};
@@ -27,6 +27,9 @@ pub trait Occasion: Sync {
 
     /// A policy's subquery has read these keys.
     fn note_lookup(&self, _range: KeyRange) {}
+
+    /// An error from a view may quote this table, since the viewer may read all of it.
+    fn note_quoted(&self, _table: Space) {}
 }
 
 pub(super) fn of<'e>(env: &'e Env) -> Result<&'e dyn Occasion> {

@@ -45,7 +45,9 @@ fn only_outcome(databases: &[Database; 2], sql: &str, tries: u64) -> Option<Vec<
         let (outcome, taken) =
             Rewrite::without(off, || answer_with(&plan, &reader, &[], limits, Some(&scratch)));
         let outcome = outcome.inspect_err(|error| {
-            assert!(["21", "22"].contains(&&error.code.as_str()[..2]), "{sql}: {error}");
+            let is_out_of_tries = error.message.ends_with("for join keys that failed");
+            let is_of_values = ["21", "22"].contains(&&error.code.as_str()[..2]);
+            assert!(is_of_values || is_out_of_tries, "{sql}: {error}");
         });
         (outcome.ok().map(|answer| answer.rows), taken)
     };

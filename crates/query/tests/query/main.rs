@@ -5,6 +5,7 @@ mod cliffs;
 mod database;
 mod distorted;
 mod failures;
+mod hidden_rows;
 mod limits;
 mod nesting;
 mod plans;

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use daybook_pgcatalog::Server;
 use daybook_query::Expr;
 use daybook_runtime::{Instant, block_for};
 use daybook_value::{Result, SqlError, Type, Value};
@@ -55,6 +56,10 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
         ..function("cluster_version", &[], Type::Int4, |host, _| {
             Ok(Value::Int(crate::version::version_at(host.view.snapshot())?.0.into()))
         })
+    },
+    SessionFunction {
+        schema: "daybook",
+        ..function("is_read_whole", &[Type::Text, Type::Text], Type::Bool, is_read_whole)
     },
     function(daybook_write::RANDOM_UUID, &[], Type::Uuid, random_uuid),
     function("pg_sequence_last_value", &[Type::RegClass], Type::Int8, |host, args| {
@@ -132,6 +137,14 @@ fn table_id(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
     let catalog = if is_own { host.catalog } else { &committed };
     let table = host.table_called(catalog, args[0].as_str().unwrap_or_default())?;
     Ok(table.map_or(Value::Null, |table| Value::Int(table.id.0.into())))
+}
+
+/// Takes a schema and a name. NULL for anything but a view that can be read.
+fn is_read_whole(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
+    let named = args[0].as_str().zip(args[1].as_str());
+    let view = named.and_then(|(schema, name)| host.catalog.relation_in(schema, name)?.as_view());
+    let found = view.map(|view| daybook_query::is_read_whole(view, host.catalog, host.names()));
+    Ok(found.and_then(Result::ok).into())
 }
 
 fn current_setting(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {

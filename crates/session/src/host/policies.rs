@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use daybook_format::KeyRange;
+use daybook_format::{KeyRange, Space};
 use daybook_query::{Guards, Occasion, Viewer};
 use daybook_value::{Result, SqlError, SqlState, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -69,5 +69,10 @@ impl Occasion for SessionHost<'_> {
 
     fn note_lookup(&self, range: KeyRange) {
         self.job.settings_read.note_lookup(range);
+    }
+
+    fn note_quoted(&self, id: Space) {
+        self.job.rely_on(Ground::Select(id));
+        self.job.rely_on(Ground::Policies { id, through: None, digest: None, decides: false });
     }
 }

@@ -100,7 +100,8 @@ impl Permit {
     /// Call before a job runs, with the catalog whose privileges apply, and its snapshot's.
     pub(crate) fn begin(job: &Job, needs: &Arc<Needs>, catalogs: [&Arc<Catalog>; 2]) -> Self {
         let permit = Self::new(job, needs, catalogs, Some(Found::default()));
-        if let Some(standing) = permit.standing.as_ref().filter(|_| needs.finds_grounds()) {
+        let takes_note = needs.finds_grounds() || needs.reads_views();
+        if let Some(standing) = permit.standing.as_ref().filter(|_| takes_note) {
             let mut finders = job.caller.finders.0.lock();
             if finders.len().is_power_of_two() {
                 finders.retain(|_, it| it.strong_count() > 0);

@@ -57,6 +57,11 @@ impl Needs {
         self.shows_more || self.bound.guards.asks_roles || self.view_may_ask_roles()
     }
 
+    /// A view's error keeps its value only for a role that may read the view's tables.
+    pub(super) fn reads_views(&self) -> bool {
+        !(self.bound.views.is_empty() && self.bound.guards.views.is_empty())
+    }
+
     fn view_may_ask_roles(&self) -> bool {
         let Bound { views, host_calls, .. } = &self.bound;
         !views.is_empty() && host_calls.iter().any(|call| call.name == "pg_has_role")

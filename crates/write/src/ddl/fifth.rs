@@ -5,8 +5,9 @@
 use std::ops::ControlFlow;
 
 use daybook_catalog::name_in_text;
+use daybook_format::ClusterVersion;
 use daybook_query::{Bound, Edition, Extensions, identifier, qualified_name};
-use daybook_value::Result;
+use daybook_value::{Result, SqlError};
 use sqlparser::ast::{self, Expr, FunctionArg, ObjectName, TableFactor, Visit, Visitor};
 
 use super::Editor;
@@ -61,6 +62,7 @@ impl Editor<'_, '_> {
         bound: &Bound,
         what: &str,
     ) -> Result<()> {
+        self.check_seventh_has(bound, what)?;
         if self.has_schemas()? {
             return Ok(());
         }
@@ -70,6 +72,19 @@ impl Editor<'_, '_> {
         let form = in_database
             .or_else(|| tree.visit(&mut Names(self.run.extensions, bound)).break_value());
         form.map_or(Ok(()), |form| Err(Bound::unstorable(&form, what)))
+    }
+
+    /// In cluster version 7, 0.6.0 must be able to run it.
+    fn check_seventh_has(&self, bound: &Bound, what: &str) -> Result<()> {
+        const LATER_FUNCTIONS: [&str; 1] = ["is_read_whole"];
+        match bound.host_calls.iter().find(|call| LATER_FUNCTIONS.contains(&&*call.name)) {
+            Some(call) if self.cluster_version()? < Some(ClusterVersion::EIGHTH) => {
+                let form = format!("{}() in {what}, before cluster version 8,", call.name);
+                Err(SqlError::unsupported(form)
+                    .with_hint("Finish the upgrade of every member. A query can have it already."))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -6,7 +6,9 @@ use daybook_catalog::{
     PUBLIC, Privileges, QualifiedName, Relation, SearchPath, Source, View, ViewColumn,
 };
 use daybook_format::Space;
-use daybook_query::{Binder, identifier, is_catalog_name, parse_query, shown_definition};
+use daybook_query::{
+    Binder, identifier, is_catalog_name, is_read_whole, parse_query, shown_definition,
+};
 use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -131,6 +133,13 @@ impl Editor<'_, '_> {
         // Digests go through the views beneath, which may have been replaced since they were stored.
         if let Some(same) = same.filter(|_| view.lineage.starts_with(&until_now)) {
             view.lineage.iter_mut().zip(&same.lineage).for_each(|(new, stored)| *new = *stored);
+        }
+        if is_read_whole(&view, &self.catalog, self.run.extensions)? {
+            self.outcome.notices.push(format!(
+                "a condition of view \"{}\" can fail on a row, so a role that may not read its \
+                 tables scans the whole view in each statement, even to look up one key",
+                view.name
+            ));
         }
         self.catalog.put_relation(view);
         Ok(())

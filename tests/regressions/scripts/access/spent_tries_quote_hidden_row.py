@@ -46,8 +46,8 @@ def check() -> list[str]:
                             f" WHERE v.id = {patient} AND diagnosis::int > o)"
                             f" FROM generate_series(1, 2) o WHERE {SPEND} > 0 OR o > 0"
                         )
-                    except psycopg.DataError as error:
-                        # Past the limit, her own "x1" may be raised.
+                    except (psycopg.DataError, psycopg.errors.ProgramLimitExceeded) as error:
+                        # Past the limit, her own "x1" may be quoted.
                         if "hidden" in str(error):
                             wrong.append(f"{view}, hidden patient {patient}: {error}")
     return wrong

@@ -2,8 +2,8 @@
 
 Steps: two tables of 50,000 rows, one under a policy that shows every row. Join them on `code::int`, where no code is a number, and group or sort.
 `query_disk_mib` is 1024 and the timeout 20 s, only to keep the script small.
-Expected: 22P02 at once, as 0.5.0 gives in 0.01 s, and as this build gives a role under no policy.
-Got: 57014 or 54000. It tries 2.5 billion pairs, and the sort spills them.
+Expected: at once, 22P02 or the refusal that has it as its detail, as for a role under no policy.
+Got: 57014, or 54000 for the disk. It tries 2.5 billion pairs, and the sort spills them.
 CONTROL=1 leaves out the policy.
 """
 
@@ -40,7 +40,10 @@ def check() -> list[str]:
             try:
                 ana.execute(query)
             except psycopg.Error as error:
-                if error.sqlstate != "22P02":
+                is_refusal = error.sqlstate == "54000" and (
+                    error.diag.message_detail or ""
+                ).startswith("invalid input syntax for type integer")
+                if not (error.sqlstate == "22P02" or is_refusal):
                     wrong.append(
                         f"{query}: expected 22P02, got {error.sqlstate} after {time.monotonic() - began:.0f} s: {error.diag.message_primary}"
                     )

@@ -1,7 +1,8 @@
 """A join on a whole column of keys that fail ends with their error, and makes no cross product.
 
 Steps: two tables have 50,000 rows. Join them by a cast that fails in every row, below a sort or a group.
-Expected: 22P02, long before the timeout. It guards W188's fix, which lets such rows go on. CONTROL=1 has 100 rows.
+Expected: 22P02, or 54000 with that error as its detail, long before the timeout.
+It guards W188's fix, which lets such rows go on. CONTROL=1 has 100 rows.
 """
 
 import os
@@ -29,7 +30,11 @@ def check() -> list[str]:
             try:
                 wrong.append(f"{query} gave {len(db.execute(query).fetchall())} rows")
             except psycopg.DatabaseError as error:
-                wrong += [f"{query} got {error.sqlstate}"] * (error.sqlstate != "22P02")
+                is_refusal = error.sqlstate == "54000" and (
+                    error.diag.message_detail or ""
+                ).startswith("invalid input syntax for type integer")
+                if not (error.sqlstate == "22P02" or is_refusal):
+                    wrong.append(f"{query} got {error.sqlstate}")
     return wrong
 
 

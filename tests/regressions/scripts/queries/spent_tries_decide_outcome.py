@@ -2,7 +2,8 @@
 
 Steps: of 3,000 prescriptions only the first has a number for its code. A subquery joins them to fills by `code::int`,
 and the outer query wants only that first one. Ask with and without an index that finds it.
-Expected: the same row both times. Got: 22P02 from the plan that runs the subquery whole. CONTROL=1 has 300 rows.
+Expected: that row with the index. Without it, the same row, or 54000 with the cast's error as its detail, and never
+that error as the answer. CONTROL=1 has 300 rows, which need no refusal.
 """
 
 import os
@@ -20,6 +21,8 @@ def outcome(db: psycopg.Connection) -> object:
         return db.execute(QUERY).fetchall()
     except psycopg.DataError as error:
         return error.sqlstate
+    except psycopg.errors.ProgramLimitExceeded as error:
+        return error.diag.message_detail
 
 
 def check() -> list[str]:
@@ -32,7 +35,11 @@ def check() -> list[str]:
         before = outcome(db)
         db.execute("CREATE UNIQUE INDEX ON wanted (tag)")
         after = outcome(db)
-        return [f"without the index it gave {before}, and with it {after}"] * (before != after)
+        is_refused = (
+            ROWS > 300 and before == "invalid input syntax for type integer (SQLSTATE 22P02)"
+        )
+        is_right = after == [(1, 1)] and (before == after or is_refused)
+        return [] if is_right else [f"without the index it gave {before}, and with it {after}"]
 
 
 run(check)
