@@ -13,6 +13,12 @@ use daybook_node::report::{Report, RoleReport};
 use crate::common::{ConfigArg, block_on, say};
 
 const POLL_GAP: Duration = Duration::from_millis(100);
+/// A part's entry has the work's name as a key of space 18, after a length of one or two bytes.
+const NAME_OF_WORK: &str = r"SELECT position, actor, convert_from(substr(bytes, k + 4, CASE
+  WHEN get_byte(bytes, k - 3) < 128 THEN get_byte(bytes, k - 2) - 4
+  ELSE get_byte(bytes, k - 3) + 128 * get_byte(bytes, k - 2) - 132 END), 'UTF8') AS name
+FROM (SELECT position, actor, bytes, position('\x00000012'::bytea IN bytes) AS k
+  FROM daybook.log";
 
 /// Show every node's state, and what to do about anything that is wrong
 ///
@@ -32,15 +38,15 @@ pub struct Args {
 /// Work in parts that this build refuses to go on with. It is no fault of any node, and stays for good.
 fn stranded_work(survey: &Survey) -> Option<String> {
     let projections = survey.nodes.iter().filter_map(Report::projection);
-    let names: BTreeSet<_> = projections.flat_map(|it| &it.stranded_work).collect();
-    let names: Vec<_> = names.iter().map(|name| format!("{name:?}")).collect();
-    (!names.is_empty()).then(|| {
-        format!(
-            "Unfinished work in parts goes by hidden keys: {}. If its table has a primary key, only \
-             a projection of 0.6.0 can finish it. Others refuse its call, and list the parts that are done.",
-            names.join(", ")
-        )
-    })
+    let lasts: BTreeSet<_> = projections.flat_map(|it| &it.stranded_work).collect();
+    let first = lasts.first()?;
+    Some(format!(
+        "Unfinished work in parts goes by hidden keys. Its last parts are at positions {}. If its \
+         table has a primary key, only a projection of 0.6.0 can finish it. Others refuse its call, \
+         and list the parts that are done. A role that may read the log gets the name for each \
+         position with:\n{NAME_OF_WORK} WHERE position = {first}) AS part;",
+        Vec::from_iter(lasts.iter().map(ToString::to_string)).join(", ")
+    ))
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

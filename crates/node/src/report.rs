@@ -163,9 +163,10 @@ pub struct ProjectionReport {
     /// Whether its folder keeps the files of an earlier store, which it could not compare with the log.
     #[serde(default)]
     pub has_store_aside: bool,
-    /// The names of unfinished work in parts that goes by hidden keys, beside a primary key.
+    /// Unfinished work in parts that goes by hidden keys, beside a primary key. Each is given by the
+    /// position of its last part, since its name is a user's text and a report needs no login.
     #[serde(default)]
-    pub stranded_work: Vec<String>,
+    pub stranded_work: Vec<u64>,
     /// Of its rows with its peers'.
     pub comparison: Option<Finding>,
     #[serde(default)]

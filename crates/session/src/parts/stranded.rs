@@ -13,7 +13,7 @@ use super::progress::key;
 use crate::Engine;
 
 const HIDDEN_KEY_BYTES: usize = 16;
-const MAX_NAMES: usize = 100;
+const MAX_REPORTED: usize = 100;
 /// These stand for about 10 GB of work.
 const MAX_POSITIONS: usize = 10_000;
 
@@ -54,14 +54,14 @@ fn describe(rows: u64, parts: &[Position], horizon: Position) -> String {
 }
 
 impl Engine {
-    /// The names of such work. It may block.
+    /// The position of the last part of each such work. It may block.
     ///
     /// Progress does not say which of its tables it goes through, nor whether it reads the past. So
-    /// this can name work that may go on, but leaves out none that may not.
-    pub fn stranded_work(&self) -> Result<Vec<String>> {
+    /// this can list work that may go on, but leaves out none that may not.
+    pub fn stranded_work(&self) -> Result<Vec<Position>> {
         let snapshot = self.0.projection.view().latest();
-        let (mut cursor, mut names) = (snapshot.scan(&spaces::PARTS.range())?, Vec::new());
-        while let Some(stored) = cursor.next()?.filter(|_| names.len() < MAX_NAMES) {
+        let (mut cursor, mut lasts) = (snapshot.scan(&spaces::PARTS.range())?, Vec::new());
+        while let Some(stored) = cursor.next()?.filter(|_| lasts.len() < MAX_REPORTED) {
             let progress = Progress::decode(stored.value);
             let Some((next, ids)) = progress.as_ref().and_then(Progress::stored_place) else {
                 continue;
@@ -69,10 +69,9 @@ impl Engine {
             let catalog = self.0.catalogs.of(&snapshot)?;
             let mut tables = ids.iter().filter_map(|&id| catalog.table_by_id(id));
             if next.len() == HIDDEN_KEY_BYTES && tables.any(|it| it.added_key().is_some()) {
-                let name = &stored.key[spaces::PARTS.prefix().len()..];
-                names.push(String::from_utf8_lossy(name).into());
+                lasts.push(stored.position);
             }
         }
-        Ok(names)
+        Ok(lasts)
     }
 }

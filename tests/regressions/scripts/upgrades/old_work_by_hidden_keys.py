@@ -2,8 +2,8 @@
 
 Steps: 0.6.0 begins four works under an added primary key, which stop at a bad row. One projection is upgraded, and
 the other finishes one of them. Then every node is upgraded, and each call is sent again.
-Expected: `status` names the unfinished ones that go by hidden keys. Those get 22023 with their parts' positions, and
-write nothing. The one that goes by the key finishes. Got: no name, and all go on.
+Expected: the query that `status` prints names the unfinished ones that go by hidden keys. Those get 22023 with their
+parts' positions, and write nothing. The one that goes by the key finishes. Got: no name, and all go on.
 """
 
 import os
@@ -11,6 +11,7 @@ import os
 import psycopg
 import rig
 from rig import Cluster, daybook, run, wait_for
+from work_names import names_in
 
 NEW, OLD = rig.DAYBOOK, os.environ["DAYBOOK_SIXTH"]
 WORKS = {
@@ -40,7 +41,8 @@ def check() -> list[str]:
 
         def is_named(*names: str) -> bool:
             said = daybook("status", "--config", c.config).stdout
-            return {it for it in WORKS if f'"{it}"' in said} == set(names)
+            with c.connect() as reader:
+                return names_in(said, reader) == sorted(names)
 
         db = c.connect("proj2")
         db.execute("""CREATE TABLE dose (id int, n int, days int);
