@@ -127,6 +127,34 @@ def test_copy_formats(pair: Pair, urls: tuple[str, str], tmp_path: Path, seed: i
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_one_column(pair: Pair, urls: tuple[str, str], tmp_path: Path, seed: int) -> None:
+    """Its values look like fields of CSV, and only an escape or a NULL gives the format away."""
+    draw, file = random.Random(seed), tmp_path / "rows"
+    pair.compare("CREATE TABLE t (note text)")
+
+    def field(*more: str) -> str:
+        words = draw.choices(["aspirin", "7", ",", ", ", ";", "|", '""'], k=draw.randint(1, 3))
+        return draw.choice(['"{}"', '"{}"', "{}"]).format("".join([*words, *more]))
+
+    for _ in range(4):
+        sign = draw.choice([None, *map(field, ["\n", "\t", "\\"])])
+        values = [sign, *(field() for _ in range(draw.randint(1, 3)))]
+        pair.compare("TRUNCATE t")
+        for value in draw.sample(values, len(values)):
+            pair.postgres.execute("INSERT INTO t VALUES (%s)", [value], prepare=False)
+        has_header = draw.random() < 0.5
+        with pair.postgres.cursor().copy(f"COPY t TO STDOUT (HEADER {has_header})".encode()) as out:
+            file.write_bytes(data := b"".join(map(bytes, out)))
+        for flags in [], [TEXT]:
+            pair.daybook.execute("TRUNCATE t")
+            columns = [] if has_header else ["--columns=note"]
+            done = run_import(urls[0], file, "--table=t", *columns, *flags)
+            assert done.returncode in ((0,) if flags else (0, 1)), (data, done.stderr)
+            ours, theirs = rows(pair)
+            assert ours == ([] if done.returncode else theirs), (flags, data, done.stderr)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize(
     "form", ["--no-comments", "--inserts", "--column-inserts", "--rows-per-insert=3"]
 )

@@ -62,30 +62,36 @@ pub fn check(
     let looks_copied = mapped.iter().all(|it| column(&layout.names[it.place]).is_some())
         && layout.header_line <= 1
         && !layout.is_from_windows;
-    let read = |format| Findings::of(file, options, layout, &holds_text, format);
-    let refuse = |format: Format, doubts: Vec<Doubt>| {
+    let read = |form| Findings::of(file, options, layout, &holds_text, form);
+    let refuse = |(format, separator): (Format, u8), doubts: Vec<Doubt>| {
         let Some((line, value)) = doubts.into_iter().filter_map(Doubt::open).min() else {
             return Ok(());
         };
-        Err(LineProblem::MaybeCopied { value, options: format.spelt(layout.separator) }.at(line))
+        Err(LineProblem::MaybeCopied { value, options: format.spelt(separator) }.at(line))
     };
-    let text = read(Format::CopyText)?;
-    let may_be_text = text.is_some();
-    if let Some(Findings { escape, null_mark, padding, empty, quotes }) = text {
+    // One column shows no separator, so COPY may have used its own.
+    let own = (layout.names.len() == 1 && layout.separator != b'\t').then_some(b'\t');
+    let mut may_be_text = false;
+    for separator in own.into_iter().chain([layout.separator]) {
+        let text = (Format::CopyText, separator);
+        let Some(Findings { escape, null_mark, padding, empty, quotes }) = read(text)? else {
+            continue;
+        };
+        may_be_text = true;
         let has_sign = null_mark.first.is_some() || (looks_copied && layout.separator == b'\t');
         let mut doubts = vec![escape];
         if has_sign && options.quotes.is_none_or(|it| it == Quotes::None) {
             doubts.extend([padding, empty]);
             doubts.extend(options.quotes.is_none().then_some(quotes));
         }
-        refuse(Format::CopyText, doubts)?;
+        refuse(text, doubts)?;
     }
-    if looks_copied && let Some(Findings { null_mark, padding, empty, .. }) = read(Format::CopyCsv)?
-    {
+    let csv = (Format::CopyCsv, layout.separator);
+    if looks_copied && let Some(Findings { null_mark, padding, empty, .. }) = read(csv)? {
         let mut doubts = vec![padding];
         doubts.extend((options.quotes != Some(Quotes::All)).then_some(empty));
         doubts.extend((!may_be_text).then_some(null_mark));
-        refuse(Format::CopyCsv, doubts)?;
+        refuse(csv, doubts)?;
     }
     Ok(())
 }
@@ -98,10 +104,10 @@ impl Findings {
         options: &Options,
         layout: &Layout,
         holds_text: &[Option<bool>],
-        format: Format,
+        (format, separator): (Format, u8),
     ) -> Result<Option<Self>, ImportError> {
         let options = Options { format: Some(format), ..options.clone() };
-        let mut records = Records::new(file, &options, layout.separator);
+        let mut records = Records::new(file, &options, separator);
         while records.line() < layout.header_line && records.skip_line()?.is_some() {}
         let (mut record, mut found) = (Record::default(), Self::default());
         loop {
@@ -126,7 +132,7 @@ impl Findings {
                 return Ok(None);
             }
             if !is_header {
-                found.see(&record, format, layout.separator, holds_text);
+                found.see(&record, format, separator, holds_text);
             }
         }
     }

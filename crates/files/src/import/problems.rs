@@ -107,6 +107,10 @@ pub enum LineProblem {
          same order, or else import each file alone"
     )]
     SecondHeader(u64),
+    #[error(
+        "it starts with a byte order mark, which COPY writes only as part of a value; remove the mark if an editor added it, or else load the file with COPY"
+    )]
+    MarkOrValue,
     #[error("it starts with a byte order mark, as a second file would; import each file alone")]
     SecondFile,
     #[error(

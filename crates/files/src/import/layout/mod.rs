@@ -8,7 +8,7 @@ mod untried;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use encoding_rs::Encoding;
+use encoding_rs::{Encoding, UTF_8};
 
 use self::header::Known;
 use self::sample::Sample;
@@ -71,12 +71,21 @@ impl Layout {
         let first = line.trim_matches('"');
         // Excel's way to name the separator.
         let named = match first.as_bytes() {
+            _ if options.is_copied() => None,
             // As `export` writes a lone column of that name.
             _ if line != first && matches!(table, [only] if only.name == first) => None,
             &[b's', b'e', b'p', b'=', separator] => Some(separator),
             _ => None,
         };
         let first_line = options.header_line.unwrap_or(1 + u64::from(named.is_some()));
+        let mark = Encoding::for_bom(&start).map(|(encoding, _)| encoding);
+        // COPY writes no mark of its own, and no UTF-16. An editor may have added either.
+        let may_be_value = mark.is_some_and(|it| it == UTF_8 || options.encoding != UTF_8);
+        let starts_with_row =
+            !options.columns.is_empty() && first_line == 1 && !options.skip_lines.contains(&1);
+        if options.is_copied() && starts_with_row && may_be_value {
+            return Err(LineProblem::MarkOrValue.at(1));
+        }
         let sample = |separator| Sample::take(file, options, separator, first_line);
         let samples = SEPARATORS.map(sample);
         let known = Known::new(table.iter().map(|column| column.name.as_str()));
@@ -85,8 +94,8 @@ impl Layout {
             None => separator::choose((file, first_line), &samples, options, &known)?,
         };
         let mut sample = sample(separator);
-        let is_from_windows = Encoding::for_bom(&start).is_some()
-            || sample.rows.first().is_some_and(|row| row.ends_in_return);
+        let is_from_windows =
+            mark.is_some() || sample.rows.first().is_some_and(|row| row.ends_in_return);
         let may_lack_quoting = options.quotes.is_none() && !b",;".contains(&separator);
         if !options.columns.is_empty() {
             return Ok(Self {

@@ -30,6 +30,30 @@ fn a_file_with_two_readings_is_refused_until_its_format_is_named() {
 }
 
 #[test]
+fn one_column_is_tried_under_the_separator_of_copy() {
+    for quoted in ["\"a,b\"", "\"a;b\"", "\"a|b\"", "\"a\""] {
+        let file = format!("note\n{quoted}\nc\\nd\n");
+        refused(&file, TABLE, "", &["line 3", "--format copy-text", "--format plain"]);
+        assert_eq!(rows(&file, TABLE, "--format copy-text"), format!("{quoted}\nc\nd"));
+    }
+    refused("note\n\"a\\nb\"\n", TABLE, "", &["line 2", "--format copy-text"]);
+    refused("note\n\"a,b\"\n\\N\n", TABLE, "", &["line 2", "--format copy-text"]);
+    assert_eq!(rows("note\n\"a,b\"\n\"C:\\Users\"\n", TABLE, ""), "a,b\nC:\\Users");
+}
+
+#[test]
+fn the_start_of_a_copied_value_is_never_passed_over() {
+    for format in ["--format copy-text", "--format copy-csv"] {
+        let flags = format!("{format} --columns note");
+        refused("\u{feff}a\nb\n", TABLE, &flags, &["line 1", "byte order mark"]);
+        refused(b"\xff\xfea\0", TABLE, &format!("{flags} --encoding latin1"), &["byte order mark"]);
+        assert_eq!(rows("sep=;\nb\n", TABLE, &flags), "sep=;\nb");
+        assert_eq!(rows("\u{feff}note\nb\n", TABLE, format), "b");
+        assert_eq!(read(b"\xff\xfea\0", TABLE, &flags), "note text\na");
+    }
+}
+
+#[test]
 fn a_file_that_copy_cannot_have_written_is_plain() {
     let cases = [
         ("id\tnote\n1\tC:\\temp\n2\tC:\\Users\n", "1|C:\\temp\n2|C:\\Users"),
