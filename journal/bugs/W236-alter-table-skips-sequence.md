@@ -6,4 +6,7 @@
 
 **Fix.** `ALTER TABLE ... RENAME TO` renames either. Any other `ALTER` whose name belongs to another kind gets `42809`, with or without `IF EXISTS`.
 
-**Test.** `tests/differential/test_parts_of_tables.py` compares 50 cases with PostgreSQL.
+**The same in `DROP`,** as another tester, a model, found. `DROP TABLE IF EXISTS` of an index succeeded, and dropped nothing. Both statements now ask `is_any_relation`.
+The first fix asked whether the name was taken, which counts enums too. PostgreSQL passes over those.
+
+**Test.** `tests/differential/test_parts_of_tables.py` compares 150 cases with PostgreSQL.

@@ -87,7 +87,7 @@ impl Editor<'_, '_> {
         name: &QualifiedName,
         kind: &str,
     ) -> Result<()> {
-        if self.is_taken(name) {
+        if self.is_any_relation(name) {
             return Err(names::wrong_kind(&name.name, kind));
         }
         self.skip_if(if_exists, names::no_relation(name))

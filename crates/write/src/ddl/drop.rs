@@ -72,17 +72,16 @@ impl Editor<'_, '_> {
         let mut dropped = Vec::new();
         for name in written {
             let name = self.existing(name, if_exists)?;
-            let Some(relation) = self.catalog.relation_named(&name) else {
+            if !self.is_any_relation(&name) {
                 let message = format!("{noun} \"{name}\" does not exist");
                 self.skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_TABLE, message))?;
                 continue;
-            };
-            if !matches!(
-                (relation, kind),
-                (Relation::Table(_), ObjectType::Table) | (Relation::View(_), ObjectType::View)
-            ) {
-                return Err(names::wrong_kind(&name.name, &format!("a {noun}")));
             }
+            let relation = match (self.catalog.relation_named(&name), kind) {
+                (Some(it @ Relation::Table(_)), ObjectType::Table)
+                | (Some(it @ Relation::View(_)), ObjectType::View) => it,
+                _ => return Err(names::wrong_kind(&name.name, &format!("a {noun}"))),
+            };
             self.require_right_to_drop(relation.id(), &name.name)?;
             dropped.push((relation.id(), format!("drop {noun} {name}")));
         }
@@ -108,7 +107,7 @@ impl Editor<'_, '_> {
     fn drop_index(&mut self, name: &ast::ObjectName, if_exists: bool, cascade: bool) -> Result<()> {
         let name = self.existing(name, if_exists)?;
         let Some(table) = self.table_with_index(&name) else {
-            if self.catalog.relation_named(&name).is_some() {
+            if self.is_any_relation(&name) {
                 return Err(names::wrong_kind(&name.name, "an index"));
             }
             let message = format!("index \"{name}\" does not exist");

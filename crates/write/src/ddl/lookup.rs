@@ -67,6 +67,12 @@ impl Editor<'_, '_> {
         self.catalog.is_taken(&name.schema, &name.name)
     }
 
+    /// As PostgreSQL counts them: with indexes and columns' sequences, and without types.
+    pub(super) fn is_any_relation(&self, name: &QualifiedName) -> bool {
+        self.catalog.relation_named(name).is_some()
+            || self.catalog.table_with_part(&name.schema, &name.name).is_some()
+    }
+
     pub(super) fn check_free(&self, schema: &str, name: &str) -> Result<()> {
         names::check_new(name)?;
         if is_catalog_name(self.run.extensions, name) {

@@ -418,8 +418,10 @@ impl Editor<'_, '_> {
         Ok(match (self.catalog.relation_named(name), self.sequence_in_use(name)) {
             (Some(Relation::Sequence(it)), _) => (it.id, Found::Unused(Sequence::clone(it))),
             (_, Some((table, place))) => (table.id, Found::InUse(Box::new(table.clone()), place)),
-            (Some(_), None) => return Err(names::wrong_kind(&name.name, "a sequence")),
-            (None, None) => return Err(names::no_relation(name)),
+            _ if self.is_any_relation(name) => {
+                return Err(names::wrong_kind(&name.name, "a sequence"));
+            }
+            _ => return Err(names::no_relation(name)),
         })
     }
 
