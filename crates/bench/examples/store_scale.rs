@@ -135,6 +135,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let store = &Store::open(Arc::new(RealDisk::new(&folder)?), Options::default())?;
     model.check(&store.view())?;
     println!("opened, and gave a first answer, in {:.1?}", started.elapsed());
+    let cleaned_before = store.stats().cleaned;
     let (is_done, checks) = (&AtomicBool::new(false), &AtomicU64::new(0));
     let repeat = |step: &dyn Fn(Time) -> daybook_store::Result<Progress>| {
         while !is_done.load(Relaxed) {
@@ -185,5 +186,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     store.flush()?;
     report(store, started.elapsed(), checks.load(Relaxed));
+    if store.stats().cleaned == cleaned_before {
+        let message = "no cleanup ran, so no reader raced one; give more --millions or --linger";
+        return Err(message.into());
+    }
     Ok(())
 }

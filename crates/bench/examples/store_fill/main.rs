@@ -22,6 +22,9 @@ use workload::{Lookup, Workload};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
+/// On the store's clock. A cleanup that pays waits under six hours for each billion versions.
+const MAX_IDLE_HOURS: u32 = 1000;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -201,9 +204,20 @@ impl Bench {
         self.store.flush()?;
         let (before, began, cpu, mut now) =
             (self.store.stats(), Instant::now(), thread_cpu(), Time(0));
-        while self.store.merge_step(now)? == Progress::Worked
-            || self.store.stats().cleaned < horizon
-        {
+        let mut idle_hours = 0;
+        loop {
+            let (progress, cleaned) = (self.store.merge_step(now)?, self.store.stats().cleaned);
+            idle_hours = if progress == Progress::Worked { 0 } else { idle_hours + 1 };
+            if progress == Progress::Idle && cleaned >= horizon {
+                break;
+            }
+            if idle_hours > MAX_IDLE_HOURS {
+                return Err(format!(
+                    "the store is cleaned to position {cleaned}, and no cleanup to {horizon} pays: \
+                     too few of its versions have expired. Give a smaller --preload or more --millions"
+                )
+                .into());
+            }
             now = now + Duration::from_secs(3600);
         }
         let (after, seconds) = (self.store.stats(), began.elapsed().as_secs_f64());
