@@ -177,9 +177,7 @@ impl Kin {
     /// Whether one of `tables` may have had a name, which has these spellings, at a position or
     /// later. A feed follows whichever table has its name.
     pub fn may_have_been_called(&self, spellings: &[&str], since: Position) -> bool {
-        let is_in = |names: &BTreeSet<String>| spellings.iter().any(|it| names.contains(*it));
-        is_in(&self.own_names)
-            || since < self.names_known_from
-            || since < self.whole_from && !self.known.values().any(|it| is_in(&it.names))
+        spellings.iter().any(|it| self.own_names.contains(*it))
+            || since < self.names_known_from.max(self.whole_from)
     }
 }

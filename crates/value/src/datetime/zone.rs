@@ -60,8 +60,7 @@ impl TimeZone {
 
     /// Reads the zone of `AT TIME ZONE` or of a timestamp's text.
     pub(crate) fn lookup(name: &str) -> Result<Self> {
-        let zone = Self::abbreviated(name).or_else(|| Self::named(name));
-        zone.or_else(|| Self::fixed_named(name)).ok_or_else(|| {
+        Self::abbreviated(name).or_else(|| Self::named(name)).ok_or_else(|| {
             SqlError::invalid_parameter(format!("time zone \"{name}\" not recognized"))
         })
     }
@@ -118,6 +117,8 @@ impl TimeZone {
             "EST" => "America/Panama",
             "MST" => "America/Phoenix",
             "HST" => "Pacific/Honolulu",
+            // Of an offset's name, such as `<+05:30>-05:30`, every release reads only the POSIX part.
+            name if Self::fixed_named(name).is_some() => name.split_once('>')?.1,
             name => name,
         };
         let offsets = |zone: &Self| {
