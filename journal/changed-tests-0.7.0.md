@@ -39,3 +39,24 @@ It covers the changes for `import`, the console, backups' keys, work in parts, h
 
 These unchanged ones wait for their cleanup, and so cannot pass without it: `stuck_file_stops_cleanup`, `dropped_copy_never_returns`, `kept_copy_never_fits`, `disk_barely_fits_copy`, `misses_crowd_the_archive`,
 the scenarios that await or reach one, and `billion` in `seven-years.sh`. So does `store_fill`, which would wait for ever if none paid.
+
+## Views, time zones and required cleanups
+
+A second tester, also a model that wrote none of them, read these in their diffs. The diffs for views change no test beyond those that their builder listed.
+
+| Change | Verdict |
+|---|---|
+| `spent_tries_decide_outcome` | As strict for the new rule. Only the plan without the index may be refused, with exactly one detail, and never in the control. It now also requires the right row |
+| `bad_cast_under_policy_runs_on` | As strict. A timeout, or a `54000` for memory or disk, still fails it |
+| `failed_keys_fail_soon` | A little looser. Its control has 100 rows, far below the limit, but accepts the refusal too. It should require `22P02` |
+| `spent_tries_count_hidden_rows`, `spent_tries_quote_hidden_row` | A little looser. They catch every `54000`, so one for memory or disk now passes where it stopped the script. They should match the refusal's message |
+| `failures.rs` in `query` | As strict. It matches the refusal's message, and every plan must still agree |
+| `definitions.test` | Stricter. It expects the notice |
+| `old_lookup_follows_path`, replaced by `old_definitions` in `cli` | Stricter. It requires exactly `23514` under three paths, where either of two kinds of error passed under one |
+| `view_saved_in_other_zone_closes_past` | Stricter. The shown text must change nothing, and the former expectations stay for the first text. Read before it landed |
+| The dump in `test_zones.py` | Stricter: it gains the forms that cannot name a zone. Read before it landed |
+| `snapshot_pins_damaged_store`, `copy_fills_own_disk` | As strict as before cleanup had to pay. They make garbage, wait for the cleanup, and keep their disks' ratios. Their last wait, for room to come back, is a fixed five seconds |
+| `tests/faults/backlog.py` | Stricter. The cleaned position must rise during the faults |
+| `tests/faults/runner.py` | Stricter, but weaker than its message. It counts from 0, so one cleanup before the first fault passes a run of any length. It should require a rise, as `backlog.py` does. A run of under a minute is exempt |
+| `cleanup-ran` in `tests/outside` | Stricter, with the same gap: one cleanup on one projection, at any time, passes. So it does not show that a read raced one |
+| `store_fill`, `store_scale` | Stricter. Each fails if no cleanup comes. Read before they landed |
