@@ -21,13 +21,16 @@ Each of the first three finds has a script that was seen to fail, and to pass as
 | A failed view gives no wrong answer | About 40 queries with offsets, counts, windows and outer joins, on views that 0.6.0 stored, in a mixed cluster. Each that needed a row of the bad view failed. The projection of 0.6.0 still told the two guesses apart |
 | Finding such views | The upgrade step's query listed the right ones. A view or a default that calls `daybook.is_read_whole` was refused before version 8 |
 | A view works in its author's zone | 73 views, made in New York and read in Tokyo and UTC, with rows around both changes of the clock |
-| So does a check, and its shown text means the same | About 60 expressions, written and saved again from Tokyo. One more check in each of 19 zones, with offsets, POSIX rules and names such as `CET` that are also abbreviations |
+| Its shown text means the same | On a later build, whose change had not yet landed, those 73 were saved again from Tokyo. So were 17 that 0.6.0 stored, some of `daybook.changes()`, from New York in a mixed cluster |
+| A check works in its author's zone, and its shown text means the same | About 60 expressions, written and saved again from Tokyo. One more check in each of 19 zones, with offsets, POSIX rules and names such as `CET` that are also abbreviations |
 | Older checks keep their writer's zone | Checks of tables and domains from 0.6.0, from a mixed cluster and from version 8, on both projections, before and after renames |
 | No later entry decides the start of `history()` | Five times under one `AS OF POSITION`, before and after later commits |
 
 ## Runs that failed, or said nothing
 
 - The first build for time zones did not yet spell out a view's zone, so most views changed their meaning when their shown text was saved from Tokyo. That was known, and its fix had not landed.
+- A shown view that starts with `WITH daybook_time_zone` takes its session's zone if it is saved on a projection of 0.6.0, which ignores that query. So in a mixed cluster it is safe to save only on a new one.
+- `copy_fills_own_disk` was stopped by the tester's limit of 330 seconds, at a load average above 200. Both of its cleanups had come, and two of its three rounds had served. It was not run again.
 - About 25 generated definitions were refused as unsupported, such as casts to a domain and `OVERLAPS`. They tested nothing.
 - Views of `daybook.changes()` gave the restricted reader `42501`, so their errors were not reached.
 
