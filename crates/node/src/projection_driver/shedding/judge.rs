@@ -48,6 +48,11 @@ impl Judge {
         self.peers.insert(from, (now, strain));
     }
 
+    /// Those that still counted at the last review.
+    pub fn reports(&self) -> impl Iterator<Item = Strain> + Clone {
+        self.peers.values().map(|&(_, strain)| strain)
+    }
+
     /// `members` counts the cluster's projections, this one included.
     pub fn review(&mut self, now: Time, delay: Duration, late_requests: u32, members: usize) {
         self.peers.retain(|_, (heard, _)| now.since(*heard) < REPORT_LIFE);

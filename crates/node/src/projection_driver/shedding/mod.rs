@@ -1,7 +1,8 @@
 //! Sending clients elsewhere while this projection cannot serve them in time and its peers can.
 //!
-//! Until some request is late it sends no message and does not touch the disk.
+//! Until some request is late, or its rows are stale, it sends no message and does not touch the disk.
 
+mod isolation;
 mod judge;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use daybook_wire::Server;
 use tokio::time::sleep;
 
 use crate::clock;
+use isolation::Isolation;
 use judge::{Judge, LATE};
 
 const REVIEW_GAP: Duration = LATE.checked_div(4).unwrap();
@@ -108,7 +110,8 @@ impl Shedding {
 
     async fn watch(self, server: Server, disk: Arc<dyn Disk>, membership: Arc<Membership>) {
         let (own, mut ended_late) = (self.0.projection.config().id, 0);
-        let mut headway = Headway::default();
+        let (mut headway, mut isolation) = (Headway::default(), Isolation::default());
+        let mut was_dismissing = false;
         loop {
             sleep(REVIEW_GAP).await;
             let before = ended_late;
@@ -117,22 +120,27 @@ impl Shedding {
             let (was_shedding, roster) = (self.0.judge.lock().is_shedding(), membership.roster());
             if late > 0 || was_shedding {
                 self.probe(&disk);
-                let peers = roster.projections().filter(|&id| id != own);
-                peers.for_each(|peer| self.send(peer, &PeerMessage::AskStrain));
             } else {
                 self.0.disk.lock().last = Duration::ZERO;
             }
-            let delay = self.strain().delay;
+            let (delay, members) = (self.strain().delay, roster.projections().count());
+            if late > 0 || was_shedding || Isolation::needs_reports(delay) {
+                let peers = roster.projections().filter(|&id| id != own);
+                peers.for_each(|peer| self.send(peer, &PeerMessage::AskStrain));
+            }
+            let is_cut_off = self.0.projection.status().is_cut_off;
             let mut judge = self.0.judge.lock();
-            judge.review(clock::time(), delay, late, roster.projections().count());
+            judge.review(clock::time(), delay, late, members);
+            let is_isolated = isolation.review(clock::time(), delay, judge.reports(), members);
             let is_shedding = judge.is_shedding();
             drop(judge);
-            if is_shedding != was_shedding {
-                match is_shedding {
+            let is_dismissing = is_shedding || (is_cut_off && is_isolated);
+            if is_dismissing != std::mem::replace(&mut was_dismissing, is_dismissing) {
+                match is_dismissing {
                     true => self.log_cause(delay),
                     false => tracing::info!("taking clients again"),
                 }
-                server.shed(is_shedding);
+                server.shed(is_dismissing);
             }
             // The server turns these refusals into dismissals, which cost open transactions their work.
             if headway.has_stopped(clock::time(), self.0.projection.status().staleness)
