@@ -9,11 +9,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::parts::{Offer, Part, ProposalPart, WantedPart};
-use crate::poll::{Footprint, Standing};
+use crate::poll::{Footprint, Silences, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
 use crate::queue::{News, Note};
 use crate::witness::{FromWitness, ToWitness};
-use crate::{Batch, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Timestamp, Tip};
+use crate::{
+    Batch, ClusterVersion, Hash, LinkName, LogId, Position, Proposals, Refusal, Term, Timestamp,
+    Tip,
+};
 
 /// The most silence that one announcement of long work allows.
 pub const LONGEST_WORK: Duration = Duration::from_secs(10);
@@ -74,12 +77,21 @@ pub enum ToLog {
     Pace { applied: Position },
     /// `Pull`, from cluster version 7 on. A stream that it opens ends at a large entry, with an offer of that.
     PullOffers(Pull<WantedEntries>),
+    /// Answers `AskReach`: the replicas that have just answered a poll. It affects only who leads.
+    Reach(Vec<LogId>),
+    /// To the leader: how long ago could it last have given each projection a fresh commit point?
+    AskSilences,
 }
 
 /// A proposal is bulk if its body has this many bytes.
 pub const BULK_BYTES: usize = 16 << 10;
 
 impl ToLog {
+    /// What its receiver must support, if not every build that may be in the cluster does.
+    pub fn needs(&self) -> Option<ClusterVersion> {
+        matches!(self, Self::Reach(_) | Self::AskSilences).then_some(ClusterVersion::EIGHTH)
+    }
+
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::SendAhead { .. })
@@ -175,9 +187,18 @@ pub enum FromLog {
         number: u64,
         bytes: Range<usize>,
     },
+    /// From a leader that some other projection cannot reach: which replicas can this one?
+    AskReach,
+    /// Answers `AskSilences`.
+    Silences(Silences),
 }
 
 impl FromLog {
+    /// As [`ToLog::needs`].
+    pub fn needs(&self) -> Option<ClusterVersion> {
+        matches!(self, Self::AskReach | Self::Silences(_)).then_some(ClusterVersion::EIGHTH)
+    }
+
     /// Tells a piece or a part from other messages, without the work of decoding them.
     pub fn is_piece(encoded: &[u8]) -> bool {
         matches!(encoded.first(), Some(0 | 12))

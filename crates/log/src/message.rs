@@ -3,15 +3,24 @@
 use std::time::Duration;
 
 use daybook_format::pull::{Piece, Pull, WantedEntries};
-use daybook_format::{Batch, Hash, Incarnation, LogId, Position, Term, Time, Timestamp, Tip};
+use daybook_format::{
+    Batch, Hash, Incarnation, LogId, Position, ProjectionId, Term, Time, Timestamp, Tip,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Floor;
 use crate::serve::Bequest;
 
-/// A projection or a tool, under any number that the driver likes. Each has at most one feed.
+/// A projection, under its own number, or a tool, under one that no projection can have. Each has at
+/// most one feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId(pub u64);
+
+impl ClientId {
+    pub fn projection(self) -> Option<ProjectionId> {
+        self.0.try_into().ok().map(ProjectionId)
+    }
+}
 
 /// A message from one replica to another. The transport authenticates the sender.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

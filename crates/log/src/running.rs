@@ -136,6 +136,9 @@ impl Running {
         let core = &mut self.core;
         if let ToLog::AskCommit { .. } = message {
             core.reach.hear_ask(core.now.time, client);
+            if self.raft.leader.is_some() && Latencies::hears_of_stranded(core) {
+                core.out.client(client, FromLog::AskReach);
+            }
         }
         let takes_offers = matches!(message, ToLog::FollowOffers { .. } | ToLog::PullOffers(_));
         match (message, &mut self.raft.leader) {
@@ -150,6 +153,12 @@ impl Running {
             (ToLog::AskPart(wanted), _) => self.parts.lend(core, client, wanted),
             (ToLog::Witness(_), _) => {}
             (ToLog::Stranded { term }, _) => core.reach.hear_stranded(core.now.time, client, term),
+            (ToLog::Reach(replicas), _) => core.reach.hear_report(core.now.time, client, replicas),
+            (ToLog::AskSilences, Some(leader)) => {
+                let commit = core.storage.commit();
+                let silences = core.reach.silences(core.now.time, leader.elected_at, commit);
+                core.out.client(client, FromLog::Silences(silences));
+            }
             (ToLog::Unfollow { feed }, _) => self.feeds.unfollow(client, feed),
             (ToLog::Pull(mut pull) | ToLog::PullOffers(mut pull), _) => {
                 // An unconfirmed replica says that it has nothing, which is quicker than silence.
@@ -170,6 +179,7 @@ impl Running {
                 core.out.answer(client, ask, None);
             }
             (ToLog::Poll { ask, footprints }, leader) => {
+                core.reach.hear_poll(core.now.time, client);
                 let report = leader.as_mut().and_then(|it| it.poll(core, client, ask, &footprints));
                 let confirmed = core.me.confirmed.then_some(core.me.incarnation);
                 let standing =

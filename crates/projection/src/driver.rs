@@ -303,6 +303,10 @@ impl Projection {
                 desk.contacts().hear_leader(now);
                 desk.commit_point(now, ask, commit, clock);
             }
+            FromLog::AskReach => shared.desk.lock().asked_for_reach(now, from),
+            FromLog::Silences(silences) => {
+                shared.desk.lock().roll_call().heard_of_silences(now, &silences)
+            }
             FromLog::Witness(_) => {}
             FromLog::Polled { ask, standing } => {
                 shared.desk.lock().polled(now, ask, from, standing)

@@ -8,6 +8,7 @@
 //! - `witnesses` records the reads of later seeds, and recovers those records.
 //! - `archives` archives the log of still later seeds, and has the replicas trim it.
 //! - `caches` adds snapshots to some of those, and projections that rest on them.
+//! - `broken_link` cuts one link between sites, and requires all of them to serve.
 //! - `sql` gives the projections of the last seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
@@ -17,6 +18,7 @@
 //! either into a violation.
 
 mod archives;
+mod broken_link;
 mod caches;
 mod campaign;
 mod check;
@@ -37,6 +39,7 @@ mod workload;
 mod world;
 
 pub use archives::FIRST_ARCHIVED_SEED;
+pub use broken_link::BROKEN_LINK_SEEDS;
 pub use caches::CACHED_SEEDS;
 pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};

@@ -15,7 +15,7 @@ use crate::world::{Node, World};
 
 const REQUEST_GAP: Duration = Duration::from_millis(10);
 const POLL_GAP: Duration = Duration::from_millis(2);
-const NO_PAUSE: Pace = Pace::PauseAt { step: usize::MAX, pause: Duration::ZERO };
+pub const NO_PAUSE: Pace = Pace::PauseAt { step: usize::MAX, pause: Duration::ZERO };
 /// Each bound is this time, and so many of the cluster's longest round trips.
 type Bound = (Duration, u32);
 /// For any request.

@@ -19,6 +19,8 @@ pub enum Plot {
     ManyFaults,
     /// Bounds every wait beside it.
     LoneFault,
+    /// Bounds the wait in every site, and the elections.
+    BrokenLink,
     Overload,
     /// No fault, and every client at a few rows.
     Contention,
@@ -180,7 +182,7 @@ impl Profile {
         }
     }
 
-    fn lone_fault(rng: &mut impl Rng) -> Self {
+    pub fn lone_fault(rng: &mut impl Rng) -> Self {
         Self {
             logs: pick(rng, &[3, 5, 5]),
             plot: Plot::LoneFault,

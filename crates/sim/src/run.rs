@@ -7,6 +7,7 @@ use std::time::Duration;
 use daybook_format::probe;
 
 use crate::archives::FIRST_ARCHIVED_SEED;
+use crate::broken_link::BROKEN_LINK_SEEDS;
 use crate::caches::CACHED_SEEDS;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
@@ -64,6 +65,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         ..FIRST_WITNESSED_SEED => Profile::draw,
         FIRST_WITNESSED_SEED..FIRST_ARCHIVED_SEED => Profile::witnessed,
         _ if CACHED_SEEDS.contains(&seed) => Profile::cached,
+        _ if BROKEN_LINK_SEEDS.contains(&seed) => Profile::broken_link,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
         _ if TRIMMED_SQL_SEEDS.contains(&seed) => Profile::with_trimmed_sql,
@@ -73,6 +75,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         world.start_all();
         match world.profile.plot {
             Plot::LoneFault => return world.suffer_lone_fault(),
+            Plot::BrokenLink => return world.suffer_broken_links(),
             Plot::Overload => return world.suffer_overload(),
             Plot::Contention => return world.suffer_contention(),
             Plot::Sql => return world.serve_sql(),

@@ -13,10 +13,11 @@ async fn a_low_limit_on_staleness_does_not_shorten_the_wait_for_a_silent_project
     let mut config = cluster.config();
     config.settings.stale_after_ms = 2000;
     cluster.home().save_config(&config).unwrap();
+    // The new leader cannot know whom the last one answered.
+    let began = Instant::now();
     cluster.start("log1");
     cluster.start("proj1");
     cluster.await_state("proj1", NodeState::Serving).await;
-    let began = Instant::now();
     cluster.sql("proj1", "DROP ROLE IF EXISTS gone").await;
     assert!(began.elapsed() >= Duration::from_secs(10));
 }

@@ -7,10 +7,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use daybook_format::probe::{planted, reached};
 use daybook_format::{Incarnation, LogId, Term, Time};
 use smallvec::SmallVec;
 
 use super::clock::DRIFT_DIVISOR;
+use super::reach::WIDENING_PATIENCE;
 use super::samples::{Peak, Recent};
 use super::{Core, Member};
 use crate::message::{Echo, Ping, Says};
@@ -217,8 +219,14 @@ impl Latencies {
         others + usize::from(core.counts(core.member()) && core.storage.is_ready(core.now.time))
     }
 
+    /// Whether some projection reaches a peer, and not this replica, which leads.
+    pub fn hears_of_stranded(core: &Core) -> bool {
+        Self::ready(core).any(|it| it.ping.stranded > 0)
+    }
+
     /// A peer that `follows` and could commit as leader, when this one cannot, or serves fewer
-    /// projections than reach only that peer. The next leader serves more, so the lead does not come back.
+    /// projections than reach only that peer, or serves none that does not reach that peer too.
+    /// The next leader serves more, so the lead does not come back.
     /// Also returns how long that must be so.
     pub fn better_leader(
         core: &Core,
@@ -226,25 +234,35 @@ impl Latencies {
     ) -> Option<(LogId, Duration)> {
         let now = core.now.time;
         let is_fit = |it: &&Heard| follows(it.member.id) && Self::could_commit(core, it.member.id);
-        let best = Self::ready(core)
-            .filter(is_fit)
-            .max_by_key(|it| (it.ping.stranded, it.ping.quorum_round_trip.map(Reverse)))?;
+        let merit = |it: &&Heard| (it.ping.stranded, it.ping.quorum_round_trip.map(Reverse));
+        let best = Self::ready(core).filter(is_fit).max_by_key(merit)?;
         let is_short = Self::with_own(core, Self::ready(core).count()) < core.config.majority();
         let is_cut_off = best.ping.stranded > core.reach.served(now, core.term());
         // A large entry keeps disks busy long after it commits, but projections' asks no longer wait.
         let is_committing = || {
             core.storage.tail.bytes_after(core.storage.commit()) > core.config.sizes.message_bytes
         };
-        let is_better = match core.latencies.carries_large_entry(now) {
-            true => is_cut_off && !is_committing(),
-            false => is_cut_off || is_short,
-        };
         let this = &core.latencies;
-        let patience = match is_cut_off {
-            true => this.timeout(now, this.summary.quorum_distance),
-            false => this.timing.election,
+        let carries_large_entry = this.carries_large_entry(now);
+        if carries_large_entry && is_committing() {
+            return None;
+        }
+        let timeout = this.timeout(now, this.summary.quorum_distance);
+        if is_cut_off {
+            return Some((best.member.id, timeout));
+        }
+        let is_wider = |it: &&Heard| {
+            it.ping.stranded > 0
+                && it.term == core.term()
+                && !planted("link-left-broken")
+                && (core.reach.all_served_reach(now, core.term(), it.member.id)
+                    || planted("link-heir-may-reach-fewer"))
         };
-        is_better.then_some((best.member.id, patience))
+        if let Some(wider) = Self::ready(core).filter(is_wider).filter(is_fit).max_by_key(merit) {
+            reached("log-follower-reaches-more");
+            return Some((wider.member.id, timeout.max(WIDENING_PATIENCE)));
+        }
+        (is_short && !carries_large_entry).then_some((best.member.id, this.timing.election))
     }
 
     /// Whether that replica, which may be this one, would help to commit an entry.

@@ -33,6 +33,8 @@ struct Ask {
 
 #[derive(Debug)]
 pub struct Leader {
+    /// After every vote for it was given.
+    pub elected_at: Time,
     /// This term's first entry. No earlier one commits by being counted.
     first: Position,
     /// Whether its commit point is known to hold all that earlier terms have committed, or ever will.
@@ -81,6 +83,7 @@ impl Leader {
             })
         };
         let mut leader = Self {
+            elected_at: now,
             first: last.next(),
             is_informed: false,
             incarnations_at: last.next(),

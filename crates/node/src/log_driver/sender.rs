@@ -68,6 +68,11 @@ impl Sender {
     }
 
     pub fn send(&self, mut letter: Letter) {
+        if let Letter::Projection(to, message) = &letter
+            && message.needs().is_some_and(|it| !self.network.supports(Peer::Projection(*to), it))
+        {
+            return;
+        }
         if self.network.is_loopback()
             && let Letter::Projection(
                 _,

@@ -503,6 +503,8 @@ pub(crate) fn send(network: &Network, effects: &mut Vec<Effect>) {
             }
         }
         match effect {
+            Effect::ToLog(to, message)
+                if message.needs().is_some_and(|it| !network.supports(Peer::Log(to), it)) => {}
             Effect::ToLog(to, ToLog::SendAhead { link, mut part }) => {
                 if network.is_loopback() {
                     part.bytes.leave_plain();

@@ -72,7 +72,8 @@ impl Projection {
     }
 
     /// Returns once every projection has applied `position`, which has committed, or can no
-    /// longer be answering without it. That takes at most [`crate::Config::freshness`].
+    /// longer be answering without it. That takes at most [`crate::Config::freshness`], less the time
+    /// for which the leader has not heard from a projection that does not answer.
     pub async fn await_everywhere(&self, position: Position) {
         // Clocks may run at slightly different rates.
         let longest = self.0.config.freshness.mul_f64(1.02);

@@ -7,6 +7,9 @@ use daybook_format::{LogId, Time};
 
 /// A leader that has answered nothing for this long, and has no connection, is out of reach.
 pub const OUT_OF_REACH: Duration = Duration::from_secs(1);
+/// How long an answer to a poll shows that a replica is in reach. A leader that wants to know asks
+/// every 100 ms, and each time causes a poll.
+const POLL_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Contacts {
@@ -17,6 +20,8 @@ pub(crate) struct Contacts {
     redirected_at: BTreeMap<LogId, Time>,
     /// When part of a long answer last came from each replica.
     bytes_heard_at: BTreeMap<LogId, Time>,
+    /// When each replica last answered a poll.
+    polled_at: BTreeMap<LogId, Time>,
 }
 
 impl Contacts {
@@ -42,6 +47,16 @@ impl Contacts {
         let redirected_at = self.redirected_at.get(&leader).copied().unwrap_or_default();
         !self.connected.contains(&leader)
             && now.since(self.leader_heard_at.max(redirected_at)) >= OUT_OF_REACH
+    }
+
+    pub fn hear_polled(&mut self, now: Time, log: LogId) {
+        self.polled_at.insert(log, now);
+    }
+
+    /// The replicas that have just been seen both to hear this projection and to be heard.
+    pub fn in_reach(&self, now: Time) -> Vec<LogId> {
+        let recent = self.polled_at.iter().filter(|&(_, &at)| now.since(at) < POLL_LIFE);
+        recent.map(|(&log, _)| log).collect()
     }
 
     pub fn hear_bytes(&mut self, now: Time, log: LogId) {

@@ -56,6 +56,8 @@ pub(crate) struct Desk {
     leadership: Leadership,
     commit_points: CommitPoints,
     contacts: Contacts,
+    /// The leader wants to know which replicas are in reach.
+    owes_poll: bool,
     vigil: Vigil,
     /// The last time that the log's clocks were heard to agree on.
     clock: Option<clock::Agreed>,
@@ -82,7 +84,7 @@ pub(crate) struct Desk {
 
 impl Desk {
     pub fn new(config: &Config, view: View) -> Self {
-        let mut roll_call = RollCall::default();
+        let mut roll_call = RollCall::new(config.freshness);
         roll_call.set_members(config.id, &config.peers);
         let first_number = config.process >> 1;
         Self {
@@ -98,6 +100,7 @@ impl Desk {
             leadership: Leadership::default(),
             commit_points: CommitPoints::new(config.process),
             contacts: Contacts::default(),
+            owes_poll: false,
             vigil: Vigil::new(),
             clock: None,
             round_trip: RoundTrip::default(),
@@ -250,7 +253,7 @@ impl Desk {
         }
         effects.append(&mut self.outbox);
         effects.extend(self.uncompared.as_mut().and_then(|it| it.question(now, self.logs)));
-        self.roll_call.flush(now, effects);
+        self.roll_call.flush(now, self.leader(), effects);
         if let (Some(leader), State::Serving) = (self.leader(), &self.state) {
             self.link.flush(now, |message| {
                 if matches!(message, ToLog::Propose { .. } | ToLog::ProposeAhead { .. })
@@ -270,7 +273,8 @@ impl Desk {
             }
         }
         let applied = self.view.tip().position;
-        let poll = match self.vigil.take_poll(|| self.round_trip.usual()) {
+        let owes_poll = std::mem::take(&mut self.owes_poll);
+        let poll = match self.vigil.take_poll(|| self.round_trip.usual()) || owes_poll {
             true => Some(self.commit_points.send(now, applied)),
             false => self.commit_points.poll(now, applied),
         };
@@ -343,6 +347,12 @@ impl Desk {
             let complaint = |to| Effect::ToLog(to, ToLog::Stranded { term: leadership.term });
             self.outbox.extend([leader, follower].map(complaint));
         }
+    }
+
+    /// Tells that replica whom the last polls reached, and polls again for its next question.
+    pub fn asked_for_reach(&mut self, now: Time, log: LogId) {
+        self.outbox.push(Effect::ToLog(log, ToLog::Reach(self.contacts.in_reach(now))));
+        self.owes_poll = true;
     }
 
     fn has_lost(&self, now: Time, leader: LogId) -> bool {
@@ -434,6 +444,7 @@ impl Desk {
 
     pub fn polled(&mut self, now: Time, ask: u64, from: LogId, standing: Standing) {
         self.heard_of(standing.leadership);
+        self.contacts.hear_polled(now, from);
         if let Some(report) = self.commit_points.polled(ask, (from, standing), self.logs)
             && let Some(ask) = self.commit_points.take(ask)
         {

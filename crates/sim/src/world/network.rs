@@ -20,6 +20,14 @@ const PROGRESS: Duration = Duration::from_millis(20);
 /// A sender and a receiver.
 pub type Route = (Node, Node);
 
+impl Node {
+    /// Machines take turns among three sites, so five log replicas are two, two and one.
+    pub fn site(self) -> usize {
+        let (Self::Log(index) | Self::Projection(index)) = self;
+        index % 3
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Weather {
     /// A message takes from half of this to one and a half times it.
@@ -107,10 +115,9 @@ impl Network {
         }
     }
 
-    /// Machines take turns among three sites, whose distances are as 2, 4 and 5.
+    /// The sites' distances are as 2, 4 and 5.
     fn distance(&self, (from, to): Route) -> Duration {
-        let site = |(Node::Log(index) | Node::Projection(index))| index % 3;
-        let tenths = [[0, 2, 4], [2, 0, 5], [4, 5, 0]][site(from)][site(to)];
+        let tenths = [[0, 2, 4], [2, 0, 5], [4, 5, 0]][from.site()][to.site()];
         self.site_round_trip * tenths / 10
     }
 

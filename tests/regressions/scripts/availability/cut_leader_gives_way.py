@@ -1,5 +1,6 @@
-"""The leader's links to the projections go silent. Expected: it stays while one projection of three is cut off. Once all
-are, it gives way before any of them has given up its connection, which takes 1.5 s. CONTROL=1 cuts nothing.
+"""The leader's links to the projections go silent. Expected: it stays while one projection of three is cut off, and
+no follower reaches both of the others. Once all are cut off from it alone, it gives way before any of them has given up
+its connection, which takes 1.5 s. CONTROL=1 cuts nothing.
 """
 
 import asyncio
@@ -53,12 +54,16 @@ def check() -> list[str]:
         db = c.connect()
         db.execute("CREATE TABLE t (n int)")
         leader = c.leader()
-        cut.add((c.ports[leader], b"proj3"))
+        first, second = (c.ports[name] for name in c.logs if name != leader)
+        cut.update([(first, b"proj1"), (second, b"proj2"), (c.ports[leader], b"proj3")])
         for _ in range(60):
             db.execute("INSERT INTO t VALUES (1)")
             time.sleep(0.05)
         if c.leader() != leader:
             return [f"one projection deposed {leader}"]
+        cut.clear()
+        c.settle()
+        leader = c.leader()
         cut.update((c.ports[leader], name.encode()) for name in c.projections)
         began = time.monotonic()
         db.execute("INSERT INTO t VALUES (2)")
