@@ -60,3 +60,29 @@ A second tester, also a model that wrote none of them, read these in their diffs
 | `tests/faults/runner.py` | Stricter, but weaker than its message. It counts from 0, so one cleanup before the first fault passes a run of any length. It should require a rise, as `backlog.py` does. A run of under a minute is exempt |
 | `cleanup-ran` in `tests/outside` | Stricter, with the same gap: one cleanup on one projection, at any time, passes. So it does not show that a read raced one |
 | `store_fill`, `store_scale` | Stricter. Each fails if no cleanup comes. Read before they landed |
+
+## Two binary forms, `readers()`, and the end of older mixed clusters
+
+A third tester, a model that wrote none of them, read these in their diffs, and ran none.
+Of the scripts that ran an old binary, it read the descriptions of the 12 deleted ones and the diffs of 12 others. It found no change that was not listed.
+
+| Change | Verdict |
+|---|---|
+| `second_prepare_revives_stale` | As strict for the new rule. It now prepares where it ran, so the older statement is reached. It accepts any lost connection for the read, which a crash would give too. `two_forms_end_connection` is the rule's own test |
+| `unrun_prepare_revives_stale` | As strict. The statement that it checks still runs, but for the control |
+| `older_statement_saves_other_value`, `old_statement_still_saves_wrong_value` | **Looser.** The newer statement now ends the connection, so the older one is never run. They pass for any fault that only the older one would show. Prepare the newer one without running it, as the two above do |
+| `pooled_clients_recover_after_alter` | As strict for the new rule: exactly `57P01` where two forms were told, and two more clients that must be served. Only one of its six clients still begins with a plain `DateStyle`, and it is never stale. So it no longer covers a stale client of that kind, such as JDBC |
+| The four `.test` files, and `test_pooler.py` | As strict. They gain 13 notices, and a search of `PATH` |
+| `old_fetch_error_hidden_in_past`, `receipt_of_omission_refuted`, replaced by `old_readers.rs` | Stricter for the new rule: the refusal, the list at the present, and forged receipts |
+| `old_readers_receipt_refuted`, `stored.rs` | As strict. Each needs exactly the new outcome, and 0.6.0's stored answer is still compared |
+| `pace.rs` | As strict for a role with a rate. Nothing now records that a role with none is not slowed, which became a limit |
+| Ten of the 12 deleted scripts | Right to go, since each needs a release before 0.6.0 to run |
+| `new_function_stops_old_writers`, `upgrade_changes_unlisted_answers`, deleted | **Looser.** Both promises hold beside 0.6.0 too. `stored_names_run_on_older_releases` tries views, but no default or check. Run both beside 0.6.0 |
+| `old_view_same_text`, `old_load_repeats`, `first_claim_hides_loss`, `upgrade_needs_clocks` | As strict on their fixtures. The checks are the same |
+| `mended_backup_fails_old_restore` | Stricter after the upgrade, and less its half beside 0.4.0 |
+| `going_back_makes_gap`, `hole_waits_beside_old_replica`, `old_projection_refuses_pooled_stamp`, `pooled_person_swapped_in_upgrade`, `upgrade_unguards_pooled_argument`, `way_back_lacks_archive_key`, `stored_names_run_on_older_releases` | The same checks, beside 0.6.0. Most of their faults needed 0.5.0, so they now guard only against new ones |
+| `test_full_stop.py`, replaced by `full_stop_rises_before_serving` | Three releases in place of one, but **looser** in three ways. No overlooked old node is shut out, and no write or restore follows the rise. And all three replicas start before one stops, though its description says that two start |
+| `test_gate.py`, `test_rolling.py` | As strict for 0.6.0. The two deleted tests were of gates that are gone |
+| `older_peers.rs` | Deleted with its mechanism. `sick_disks.rs` has its first two cases with pledges, and `old_disks.rs` the third |
+| `network.rs` | As strict for version 3. But no test of that crate now expects the handshake's `TooOld`, which a node of 0.6.0 meets after the rise |
+| `advice/tests.rs`, `sim.rs`, `runner.py`, `sick.py`, the backup's tests | As strict |
