@@ -124,7 +124,12 @@ A client that really uses one text with two forms, by turns, is cut off each tim
 
 **What failed.** At first such a newcomer went by the history from the age that it inherits. `pooled_clients_recover_after_alter` showed a new client cut off, and its successors would have been too.
 
-**Test.** `two_forms_end_connection`.
+At first no description under `daybook.as_of_position` counted, so that the past could never end a connection. A tester, a model, then had an insert described under that setting and ran it at the present: 5 was saved as 0.00000, where 0.6.0 had ended the connection.
+Parameters now always count. So a client that uses one text at positions on both sides of a change of a parameter's type must connect again. Columns of the past still do not count.
+
+**Still open.** A ledger starts again at 128 KiB, which is about 1,000 texts. The history then stands in, but it knows neither another path nor a transaction's own `ALTER`. So a direct client can still save a wrong value: `many_texts_revive_stale`. No fix was tried.
+
+**Tests.** `two_forms_end_connection`, `past_description_saves_wrong_value` and `past_description_revives_stale`.
 
 **A lead that did not repeat.** JDBC's batches in autocommit were said to misread generated keys beside an `ALTER`. They were right after six kinds of change, with cold and warm statements, and in 648 batches that raced 60 changes of a type.
 

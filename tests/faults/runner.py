@@ -43,9 +43,10 @@ def summon(options: argparse.Namespace) -> Nemesis:
 def torment(nemesis: Nemesis, options: argparse.Namespace) -> list[str]:
     """Causes every fault once, then more until the time is up."""
     cluster = nemesis.cluster
-    began, cleanups = time.monotonic(), {0}
+    began = time.monotonic()
     end = began + options.seconds
     time.sleep(2)
+    cleanups = [cleaned(cluster)]
     faults = nemesis.named(options.faults)
     for count, fault in enumerate(nemesis.plan(faults)):
         if count >= len(faults) and time.monotonic() > end:
@@ -56,12 +57,12 @@ def torment(nemesis: Nemesis, options: argparse.Namespace) -> list[str]:
         cluster.mark(HEALED)
         if not cluster.wait_until_serving(RECOVERY_SECONDS):
             return [f"not every node served {RECOVERY_SECONDS} s after {fault.__name__} healed"]
-        cleanups.add(cleaned(cluster))
+        cleanups.append(max(cleanups[-1], cleaned(cluster)))
         time.sleep(options.calm)
         if options.upgrade_to:
             nemesis.upgrade_one(options.upgrade_to)
-    print("cleanups were seen after", len(cleanups) - 1, "faults")
-    lacks_cleanup = len(cleanups) == 1 and time.monotonic() - began > CLEANUP_SECONDS
+    print("cleanups were seen after", len(set(cleanups)) - 1, "faults")
+    lacks_cleanup = cleanups[-1] == cleanups[0] and time.monotonic() - began > CLEANUP_SECONDS
     time.sleep(options.last_calm)
     return ["no cleanup ran during the faults"] * lacks_cleanup
 

@@ -11,7 +11,8 @@ def check_archive(c: Case) -> None:
         c.check(e.kind, all(e.out), e)
         c.notes.append(f"{e.args[0]} was {e.out}.")
     for e in c.events["cleanup-ran"]:
-        c.check(e.kind, any(e.out), e)
+        before = max((max(it.out) for it in c.events["cleaned-before"]), default=0)
+        c.check(e.kind, max(e.out) > before, e)
         c.notes.append(f"The projections had cleaned up to {e.out}.")
     for e in c.events["published"]:
         asked, snapshot, _ = e.args

@@ -66,9 +66,13 @@ impl Session {
         parameters: &[Type],
         columns: &[Column],
     ) -> Result<()> {
+        // A statement that is described under a past position can still be run at the present, so its
+        // parameters count. Its columns are the past's own, and end no connection.
+        let columns = if self.settings().as_of.is_none() { columns } else { &[] };
         let mut told = Forms::of(parameters, columns);
-        let is_of_present = self.settings().as_of.is_none() && told != Forms::default();
-        let Some(text) = text_of(statement).filter(|_| is_of_present) else { return Ok(()) };
+        let Some(text) = text_of(statement).filter(|_| told != Forms::default()) else {
+            return Ok(());
+        };
         let client = self.mark_for(statement)?.identify();
         let mark = *self.mark_for(statement)?;
         let known_here = self.ledger().map_or(0, |ledger| ledger.lock().tellings);
