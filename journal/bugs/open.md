@@ -5,13 +5,10 @@
 | Bug | What was tried |
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
-| W187 | A pooled client carries a mark of what it was told, and a doubtful argument ends its connection. Its file shows that the cases which are left have the bytes of right ones |
-| W188 | One fix broke ordinary queries, and was undone. The next leaves the limit on tries, for which its file rejects three designs |
-| W205 | New definitions are fixed. Failing those of 0.5.0 would stop writes that work today |
-| W209 | Three cases are fixed. Following an index through `TRUNCATE` was not tried |
-| S49, S50, S56, S81, S91, H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
-| S78 | Reading every view that can fail whole gave a policy a wrong answer, and was undone |
-| H43, R101, R110 | Designs were weighed, and none was built |
+| W187 | A client that was told two forms loses its connection. The ledger that knows this starts again when it is full, and no fix of that was tried |
+| H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
+| H43 | Designs were weighed, and none was built |
+| R136, R137 | They are the price of [never showing a definition that would change its meaning](../time-zones.md) |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |
 | R85, a feed that names a dropped table | A fix stopped the feed's parts from joining up, and was undone |
