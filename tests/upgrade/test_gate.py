@@ -1,6 +1,7 @@
 """What keeps an old release and the new cluster version apart, and what it can still use until then."""
 
 import shutil
+import time
 from pathlib import Path
 
 import psycopg
@@ -203,3 +204,25 @@ def test_the_rise_lists_no_refusal_that_was_ruled_out(cluster: Cluster, new: Pat
     assert cluster.number(readers) == 0
     rise(cluster, new)
     assert cluster.number(readers) == 0
+
+
+def test_an_old_projection_sees_a_new_ones_reads_as_soon_as_before(
+    cluster: Cluster, new: Path
+) -> None:
+    cluster.replace(new, *NODES[:-1])
+    seen = "SELECT count(*) FROM daybook.reads AT LEAST POSITION 1 WHERE statement LIKE '%AS slow%'"
+    with cluster.connect("proj1") as db:
+        for count in range(1, 6):
+            db.execute("SELECT id AS slow FROM rx")
+            deadline = time.monotonic() + 3
+            while cluster.sql(f"{seen} AND projection = 'proj1'", "proj3") != [(count,)]:
+                assert time.monotonic() < deadline
+
+
+def test_a_rate_of_reads_waits_for_the_version(cluster: Cluster, new: Path) -> None:
+    cluster.replace(new, *NODES[:-1])
+    cap = "CREATE ROLE kiosk; ALTER ROLE kiosk SET daybook.read_rate = 5"
+    with cluster.connect("proj1") as db, pytest.raises(psycopg.NotSupportedError):
+        db.execute(cap)
+    rise(cluster, new)
+    cluster.sql(cap)

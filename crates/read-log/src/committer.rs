@@ -15,14 +15,15 @@ use daybook_evidence::read_log::{COMPRESSED_FROM_BYTES, Name, Packer};
 use daybook_format::{Position, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
-use daybook_runtime::{Instant, JobFailed, first, spawn_blocking, timeout_at};
+use daybook_runtime::{Instant, JobFailed, spawn_blocking, timeout_at};
 use daybook_store::Reader;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use zstd::bulk::Compressor;
 
 use crate::entries::{Start, has_sixth_version, insert, transact};
-use crate::{Batch, LINGER, ReadLog, wall_clock};
+use crate::linger::{LOOK_GAP, Linger, Look};
+use crate::{Batch, ReadLog, wall_clock};
 
 /// Each batch is an entry that every node applies, so more would cost writers more than readers gain.
 pub const MOST_OUT: usize = 8;
@@ -76,41 +77,51 @@ impl ReadLog {
 }
 
 impl Committer<'_> {
-    /// `None` if a claim is due, with no batch to carry it.
-    async fn next_turn(&self) -> Option<Batch> {
+    /// The next batch, and whether a claim is due. A claim may have no batch to carry it.
+    async fn next_turn(&self) -> (Option<Batch>, bool) {
         let log = self.log;
-        let mut is_claim_due = false;
         loop {
             let now = wall_clock();
             if !log.queue.lock().batches.is_empty() {
                 let batch = self.next_batch().await;
                 self.out.lock().push_back(batch.began);
-                return Some(batch);
+                return (Some(batch), log.is_claim_due.swap(false, SeqCst));
             }
-            if is_claim_due {
+            if log.is_claim_due.swap(false, SeqCst) {
                 self.out.lock().push_back(now);
-                return None;
+                return (None, true);
             }
-            let has_records = async {
-                log.has_records.notified().await;
-                false
-            };
-            let claim = async {
-                log.is_claim_due.notified().await;
-                true
-            };
-            is_claim_due = first(has_records, claim).await;
+            log.has_work.notified().await;
+        }
+    }
+
+    /// Returns once the oldest batch must leave.
+    async fn linger(&self) {
+        let log = self.log;
+        let is_hurried = || {
+            let batches = &log.queue.lock().batches;
+            batches.len() > 1 || log.awaited.load(SeqCst) >= batches[0].first.0
+        };
+        let (began, mut linger) = (Instant::now(), Linger::default());
+        let mut next_look = began + LOOK_GAP;
+        while !is_hurried() {
+            if timeout_at(next_look, log.is_urgent.notified()).await.is_ok() {
+                continue;
+            }
+            next_look = Instant::now() + LOOK_GAP;
+            let witnessed = log.at_witnesses(self.projection);
+            // The log must hear of the folder's age as soon as it would with no witnesses.
+            let witnessed = witnessed.filter(|_| !log.is_claim_due.load(SeqCst));
+            let newest = log.queue.lock().newest;
+            if linger.must_leave(Look { waited: began.elapsed(), newest, witnessed }) {
+                return;
+            }
         }
     }
 
     async fn next_batch(&self) -> Batch {
         let log = self.log;
-        let may_linger = || {
-            let batches = &log.queue.lock().batches;
-            batches.len() == 1 && log.awaited.load(SeqCst) < batches[0].first.0
-        };
-        let latest = Instant::now() + LINGER;
-        while may_linger() && timeout_at(latest, log.is_urgent.notified()).await.is_ok() {}
+        self.linger().await;
         let mut queue = log.queue.lock();
         let mut batch = queue.batches.pop_front().expect("only this task takes batches");
         // It waits for no reader, and its own entry would have spoilt their guess.
@@ -120,9 +131,12 @@ impl Committer<'_> {
     }
 
     /// Fails only when the process is ending, and the next one has the copy.
-    async fn commit(&self, batch: Option<Batch>) -> Result<Option<Batch>, JobFailed> {
+    async fn commit(
+        &self,
+        (batch, is_claim_due): (Option<Batch>, bool),
+    ) -> Result<Option<Batch>, JobFailed> {
         let Some(batch) = batch else {
-            self.commit_with_claim(None).await;
+            self.commit_with_claim(None, is_claim_due).await;
             return Ok(None);
         };
         let is_brief = batch.packer.bytes() < COMPRESSED_FROM_BYTES;
@@ -137,13 +151,13 @@ impl Committer<'_> {
             (stored, batch)
         };
         let (stored, batch) = if is_brief { finish() } else { spawn_blocking(finish).await? };
-        self.commit_with_claim(Some(&stored)).await;
+        self.commit_with_claim(Some(&stored), is_claim_due).await;
         Ok(Some(batch))
     }
 
     /// Commits a batch, and the folder's age if that has risen. A claim is not renewed before the
     /// last has been applied here, since that conflict would wait for the apply.
-    async fn commit_with_claim(&self, batch: Option<&[u8]>) {
+    async fn commit_with_claim(&self, batch: Option<&[u8]>, is_claim_due: bool) {
         let since = *self.out.lock().front().expect("this turn is out");
         // It will be compared with the log's times, and may be long before this commits.
         let now = wall_clock();
@@ -155,7 +169,8 @@ impl Committer<'_> {
         let (last, has_claimed) = (claimed_at.as_deref().copied(), AtomicBool::new(false));
         let committed = transact(self.projection, Start::Applied, |txn| {
             let is_new = batch.map_or(Ok(true), |batch| insert(txn, batch))?;
-            let may_claim = is_new && last.is_some_and(|last| txn.position() >= last);
+            let may_claim =
+                (is_new || is_claim_due) && last.is_some_and(|last| txn.position() >= last);
             has_claimed.store(may_claim && self.log.renew_claim(txn, since)?, Relaxed);
             Ok(())
         });

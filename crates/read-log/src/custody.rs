@@ -5,6 +5,7 @@
 //! damaged commits a gap, in the entry that replaces the claim.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use daybook_catalog::{Catalog, CatalogCache, ReadLogMode, spaces};
@@ -206,14 +207,15 @@ impl ReadLog {
         .await;
     }
 
-    /// Makes the folder older for as long as batches commit, or reads may come to rely on it. An
+    /// Makes the folder older for as long as batches wait or commit, or reads may come to rely on it. An
     /// idle folder must age too, or its copy would pass for it after a read that never committed.
     pub(crate) async fn keep_renewing(&self, projection: &Projection, catalogs: &CatalogCache) {
         let Some(file) = &self.keepsake else { return };
         let mut commits = self.commits.subscribe();
         let is_at_risk = || {
             let today = catalogs.of(&projection.view().latest());
-            self.may_rely_on_folder() && today.is_ok_and(|today| has_role(&today, WEAKER))
+            !self.queue.lock().batches.is_empty()
+                || self.may_rely_on_folder() && today.is_ok_and(|today| has_role(&today, WEAKER))
         };
         loop {
             let is_seventh =
@@ -227,7 +229,8 @@ impl ReadLog {
             _ = spawn_blocking(renew).await;
             self.note_version(&projection.view().latest());
             if is_at_risk() {
-                self.is_claim_due.notify_one();
+                self.is_claim_due.store(true, SeqCst);
+                self.has_work.notify_one();
             }
             sleep(RENEWAL_GAP - IDLE_GAP).await;
             while timeout(IDLE_GAP, commits.changed()).await.is_err() && !is_at_risk() {}

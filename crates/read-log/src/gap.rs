@@ -13,6 +13,7 @@ use zstd::bulk::Compressor;
 use crate::recovery::census;
 
 /// A read may be recorded this long before the entry that holds its record, and still be answered.
+/// That includes its wait with the witnesses. One that waited longer is in its stream's own gap.
 const RESTORE_MARGIN_MICROS: i64 = 60_000_000;
 const RESTORED: &str = "the log was restored from a backup";
 

@@ -16,6 +16,7 @@ mod entries;
 mod figures;
 mod gap;
 mod keepsake;
+mod linger;
 mod pace;
 mod provisional;
 mod recovery;
@@ -29,8 +30,7 @@ mod witnessed;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use daybook_catalog::{CatalogCache, ReadRate};
 use daybook_disk::Disk;
@@ -60,8 +60,6 @@ use self::spool::{Spool, UNKEPT};
 pub use self::witnessed::Witnesses;
 use self::witnessed::{Sent, Witnessed};
 
-/// How long a record waits for company. Every projection applies every batch, so few is cheap.
-const LINGER: Duration = Duration::from_millis(200);
 /// A batch of this size is sent without waiting.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -121,10 +119,11 @@ pub struct ReadLog {
     commits: watch::Sender<()>,
     /// The ticket of the last record whose commit somebody is waiting for.
     awaited: AtomicU64,
-    has_records: Notify,
+    /// There is a batch, or a claim is due.
+    has_work: Notify,
     is_urgent: Notify,
     /// The log must hear of the folder's age, even with no batch to carry it.
-    is_claim_due: Notify,
+    is_claim_due: AtomicBool,
 }
 
 #[derive(Default)]
@@ -203,12 +202,12 @@ impl ReadLog {
                 Arc::new(Spool::start(folder.disk, keepsake, sign, folder.before_sync))
             }),
             keepsake,
-            is_claim_due: Notify::new(),
+            is_claim_due: AtomicBool::new(false),
             limit_bytes,
             committed: Safe::default(),
             commits: watch::Sender::default(),
             awaited: AtomicU64::new(0),
-            has_records: Notify::new(),
+            has_work: Notify::new(),
             is_urgent: Notify::new(),
         }
     }
@@ -299,7 +298,7 @@ impl ReadLog {
                 provisional,
                 sent: None,
             });
-            if queue.batches.len() == 1 { &self.has_records } else { &self.is_urgent }.notify_one();
+            if queue.batches.len() == 1 { &self.has_work } else { &self.is_urgent }.notify_one();
         }
         let ticket = Ticket(previous.0 + 1);
         let batch = queue.batches.back_mut().expect("there is a batch to add to");

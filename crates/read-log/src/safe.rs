@@ -33,8 +33,12 @@ impl Safe {
         })
     }
 
+    pub fn last(&self) -> Ticket {
+        self.0.lock().last
+    }
+
     pub fn covers(&self, ticket: Ticket) -> bool {
-        ticket <= self.0.lock().last
+        ticket <= self.last()
     }
 
     pub fn raise(&self, last: Ticket) {

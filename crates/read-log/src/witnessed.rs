@@ -1,6 +1,6 @@
 //! Sends records to the witnesses, so that a strict reader need not wait for a commit.
 //!
-//! Batches commit as they would without witnesses. A reader goes on at whichever comes first.
+//! Batches still commit, as `linger` decides. A reader goes on at whichever comes first.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
@@ -10,18 +10,20 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use daybook_evidence::read_log::Name;
+use daybook_evidence::read_log::{KEY_BYTES, Name};
 use daybook_format::witness::{Chunk, FromWitness, ToWitness};
-use daybook_format::{LogId, Now, Time};
+use daybook_format::{ClusterVersion, KeyRange, LogId, Now, Time};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
 use daybook_runtime::{Instant, first, timeout_at};
+use daybook_store::Reader;
 use daybook_witness::{Agent, BarrierId, Census, Effect, Timing};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, oneshot};
 
-use crate::entries::has_sixth_version;
+use crate::entries::{has_sixth_version, has_version};
+use crate::linger::AtWitnesses;
 use crate::{Batch, Queue, ReadLog, Ticket, WitnessFigures, wall_clock};
 
 /// The way to the log replicas. Their replies go to [`ReadLog::hear`].
@@ -117,6 +119,29 @@ impl ReadLog {
         }
     }
 
+    /// How the oldest batch in the queue stands, if it may wait with the witnesses.
+    pub(crate) fn at_witnesses(&self, projection: &Projection) -> Option<AtWitnesses> {
+        let (held_bytes, projections) = {
+            let agent = &self.witnessed.as_ref()?.state.lock().agent;
+            (agent.writer().stream().map(|_| agent.writer().held_bytes())?, agent.projections())
+        };
+        // On 0.6.0, a query with `AT LEAST` sees only the records that have committed.
+        let latest = projection.view().latest();
+        has_version(&latest, ClusterVersion::EIGHTH).ok()?.then_some(())?;
+        let opening = self.queue.lock().batches.front().map(|it| self.opening_of(it))?;
+        let (mut keys, mut pieces) =
+            (latest.scan(&KeyRange::prefixed(&opening[..KEY_BYTES])).ok()?, 0);
+        while keys.next().ok()?.is_some() {
+            pieces += 1;
+        }
+        Some(AtWitnesses { kept: self.kept.last(), held_bytes, projections, pieces })
+    }
+
+    fn opening_of(&self, batch: &Batch) -> Vec<u8> {
+        let name = Name { projection: &self.name, process: self.process, sequence: batch.number };
+        batch.packer.opening(name)
+    }
+
     /// Call as a batch leaves the queue. One that no strict reader has needed costs witnesses nothing.
     pub(crate) fn finish_sending(&self, batch: &mut Batch) {
         match (&self.witnessed, batch.sent) {
@@ -145,9 +170,8 @@ impl ReadLog {
         }
         // A copy that another may commit can never be changed.
         self.void_provisional(batch);
-        let name = Name { projection: &self.name, process: self.process, sequence: batch.number };
         let opens_batch = batch.sent.is_none();
-        let mut bytes = if opens_batch { batch.packer.opening(name) } else { Vec::new() };
+        let mut bytes = if opens_batch { self.opening_of(batch) } else { Vec::new() };
         bytes.extend_from_slice(&batch.packer.records()[from..]);
         let State { agent, marks, skipped, .. } = &mut *witnessed.state.lock();
         agent.push(witnessed.time(), Chunk { opens_batch, bytes: bytes.into() });

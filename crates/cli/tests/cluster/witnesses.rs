@@ -12,7 +12,7 @@ const SCHEMA: &str =
     "CREATE TABLE t (k INTEGER PRIMARY KEY); CREATE VIEW looks AS TABLE daybook.reads";
 const READERS: u64 = 4;
 /// It asks for no barrier, so it shows only what has committed by itself.
-const COMMITTED: &str = "AT LEAST POSITION 1";
+const COMMITTED: &str = "AS OF TIME 'now'";
 
 /// Every read asks for a key of its own.
 #[derive(Default)]
@@ -144,11 +144,16 @@ async fn a_question_about_readers_sees_every_read_that_was_answered_before_it() 
     let questions = [
         format!("SELECT count(*) FROM daybook.reads {ours}"),
         format!("SELECT count(*) FROM looks {ours}"),
+        format!("SELECT count(*) FROM looks AT LEAST POSITION 1 {ours}"),
+        format!(
+            "SELECT daybook.receipt($$SELECT count(*) FROM looks AT LEAST POSITION 1 {ours}$$, '{{}}', NULL)
+                ::jsonb #>> '{{answer,rows,0,0}}'"
+        ),
         format!("BEGIN; SELECT 1 FROM copied; SELECT count(*) FROM looks {ours}"),
         format!("BEGIN; DECLARE c CURSOR FOR SELECT count(*) FROM looks {ours}; FETCH c"),
         format!("INSERT INTO copied SELECT count(*) FROM looks {ours} RETURNING n"),
     ];
-    for (round, sql) in questions.iter().cycle().take(30).enumerate() {
+    for (round, sql) in questions.iter().cycle().take(42).enumerate() {
         // A witness's long reply is decoded on another thread than a short one.
         let long = format!("SELECT length('{}')", "x".repeat(30_000 * (round % 3)));
         daybook_client::run(&reader, &long).await.unwrap();

@@ -61,13 +61,14 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
         host.job.rely_on_query(&prepared.bound, &today);
         Ok((shows_records, (snapshot, prepared, today)))
     };
-    let names_no_position = wanted.is_none() && question.read_point()?.is_none();
+    let names_no_position =
+        wanted.is_none() && matches!(question.read_point()?, None | Some(ReadPoint::AtLeast(_)));
     let first = snapshot_for(host, &question, wanted)?;
     let whole;
     let (snapshot, mut prepared, today) = match prepare(&first)? {
         (true, _) if names_no_position => {
             whole = host.snapshot_of_records()?;
-            prepare(&whole)?.1
+            prepare(if whole.position() < first.position() { &first } else { &whole })?.1
         }
         (_, ready) => ready,
     };

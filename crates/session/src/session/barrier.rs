@@ -1,6 +1,7 @@
 //! Passing the [`Barrier`] before a snapshot is chosen, so that one position has the whole answer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_format::Position;
 use daybook_value::Result;
@@ -14,9 +15,21 @@ use crate::description::Expected;
 use crate::errors::unless_final;
 use crate::statement::Action;
 
+/// A query with `AT LEAST` must be answered while the log is away, so it waits no longer than this.
+const MOST_OPTIONAL_WAIT: Duration = Duration::from_secs(1);
+
 impl Session {
     pub(super) async fn pass(&self, barrier: &Barrier) -> Result<Position> {
         let pass = |left| barrier.pass(self.caller(), left);
+        self.caller().wait((Cause::SelfTimed, Cancel::Ends), pass).await
+    }
+
+    /// The same for a query with `AT LEAST`. `None` if the log does not answer soon.
+    pub(super) async fn try_to_pass(&self) -> Result<Option<Position>> {
+        let pass = |left: Duration| async move {
+            let limit = MOST_OPTIONAL_WAIT.min(left / 2);
+            Ok(Barrier::default().pass(self.caller(), limit).await.ok())
+        };
         self.caller().wait((Cause::SelfTimed, Cancel::Ends), pass).await
     }
 

@@ -147,6 +147,16 @@ impl Session {
                 query = Box::pin(self.query_at(query.job, snapshot, earlier)).await?;
             }
         }
+        if matches!(point, Some(ReadPoint::AtLeast(_)))
+            && (query.plan().needs.shows_records
+                || query.plan().bound.host_calls.iter().any(|call| call.name == "receipt"))
+            && self.barrier.is_some()
+            && let Some(whole) = Box::pin(self.try_to_pass()).await?
+            && whole > query.snapshot.position()
+        {
+            let snapshot = Box::pin(self.snapshot(Some(ReadPoint::AtLeast(whole)))).await?;
+            query = Box::pin(self.query_at(query.job, snapshot, earlier)).await?;
+        }
         let uses_clock = query.plan().bound.uses_clock || query.job.call.arguments.need_clock();
         if uses_clock && matches!(point, None | Some(ReadPoint::AtLeast(_))) {
             let present = self.shared().projection.last_agreed_time().unwrap_or_else(wall_clock);

@@ -5,7 +5,7 @@ mod collector;
 mod roll;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::witness::{Chunk, FromWitness, ToWitness};
@@ -101,6 +101,12 @@ impl Agent {
 
     pub fn writer(&self) -> &Writer {
         &self.writer
+    }
+
+    /// How many projections have a stream, and so share the witnesses' rings.
+    pub fn projections(&self) -> usize {
+        let open = self.census.iter().flat_map(|census| &census.open);
+        BTreeSet::from_iter(open.map(|stream| &stream.opening.projection)).len()
     }
 
     pub fn push(&mut self, now: Time, chunk: Chunk) {

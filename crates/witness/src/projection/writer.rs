@@ -46,6 +46,11 @@ impl Writer {
         self.floor + self.chunks.len() as u64
     }
 
+    /// What a witness needs for the chunks that have not committed.
+    pub fn held_bytes(&self) -> usize {
+        self.chunks.front().map_or(0, |(_, before)| self.pushed_bytes - before)
+    }
+
     /// An answer may leave once its record's chunk is before this one.
     pub fn safe(&self) -> u64 {
         self.safe
