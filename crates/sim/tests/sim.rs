@@ -15,6 +15,7 @@ const SCENARIO_SEEDS: u64 = 5;
 
 /// Paths that those seeds never reach.
 const UNREACHED: &[&str] = &[
+    "batch-waits-at-witnesses",
     "log-hole-left-to-peers",
     "reads-dropped-from-table",
     "run-mended",
@@ -112,6 +113,7 @@ fn sql_sessions_keep_every_promise() {
     for ending in endings.map(|ending| format!("sql-{ending}")) {
         assert!(tally.work.get(&*ending) > Some(&10), "{ending} is rare: {:?}", tally.work);
     }
+    assert!(tally.rare_paths.contains_key("batch-waits-at-witnesses"));
 }
 
 #[test]
