@@ -14,7 +14,7 @@ import psycopg
 import pytest
 from pair import Db, Pair, Refusal, Result, ask
 from psycopg.rows import TupleRow
-from zone_generator import COLUMNS, QUERIES, ZONES, Generator
+from zone_generator import COLUMNS, QUERIES, UNNAMEABLE_QUERIES, ZONES, Generator
 
 SEEDS = range(*map(int, os.environ.get("DAYBOOK_SEEDS", "0:12").split(":")))
 DEFINITIONS = 12
@@ -94,6 +94,61 @@ def assert_same_in_postgres(world: World, written: str, shown: str) -> None:
     expected = rows_of(world.postgres, written)
     run(world.postgres, "SET TimeZone = 'Pacific/Chatham'")
     assert rows_of(world.postgres, shown) == expected, f"{written}\n  {shown}"
+
+
+def test_a_view_works_in_its_authors_zone(world: World) -> None:
+    for number, form in enumerate(QUERIES * 2 + UNNAMEABLE_QUERIES):
+        query = world.generator.fill(form)
+        expected = rows_of(world.author, query)
+        run(world.author, f"CREATE VIEW v{number} AS {query}")
+        assert rows_of(world.reader, f"SELECT * FROM v{number}") == expected, query
+        shown = one(world.reader, f"SELECT pg_get_viewdef('v{number}')")
+        assert shown is not None, query
+        for name in (f"v{number}", f"copy{number}"):
+            run(world.editor, f"CREATE OR REPLACE VIEW {name} AS {shown}")
+            assert rows_of(world.writer, f"SELECT * FROM {name}") == expected, f"{query}\n {shown}"
+            assert one(world.writer, f"SELECT pg_get_viewdef('{name}')") == shown
+        if form in QUERIES:
+            assert_same_in_postgres(world, query, shown)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (new ->> 'seen')::date, count(*) FROM daybook.changes(0, 'visit') GROUP BY 1",
+        "SELECT c.* FROM (VALUES (0)) v (n), daybook.changes(n, 'visit') c",
+        "SELECT new FROM daybook.schema_changes('visit') WHERE op = 'add column'",
+    ],
+)
+def test_a_view_of_a_system_function_works_in_its_authors_zone(world: World, query: str) -> None:
+    start = one(world.author, "SELECT (min(_position) - 1)::text FROM visit")
+    query = query.replace("(0", f"({start}")
+    run(world.author, "ALTER TABLE visit ADD due_at timestamptz DEFAULT '2024-03-10 12:00+00'")
+    expected = rows_of(world.author, query)
+    assert expected
+    run(world.author, f"CREATE VIEW v AS {query}")
+    shown = one(world.reader, "SELECT pg_get_viewdef('v')")
+    run(world.editor, f"CREATE VIEW copy AS {shown}")
+    assert (
+        rows_of(world.reader, "SELECT * FROM v")
+        == rows_of(world.writer, "SELECT * FROM copy")
+        == expected
+    )
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, wall::DATE AS day FROM visit WHERE seen < now() - INTERVAL '2 hours'",
+        "SELECT max(seen) AS last FROM visit WHERE seen >= '2024-03-10 12:00-05'",
+        "SELECT (seen AT TIME ZONE 'UTC')::TEXT AS at, EXTRACT(EPOCH FROM done) AS n FROM visit",
+        "SELECT op FROM daybook.changes(0, 'visit')",
+    ],
+)
+def test_a_view_that_reads_no_zone_is_shown_as_written(pair: Pair, query: str) -> None:
+    run(pair.daybook, f"SET TimeZone = 'Asia/Tokyo'; CREATE TABLE visit ({COLUMNS})")
+    run(pair.daybook, f"CREATE VIEW v AS {query}")
+    assert one(pair.daybook, "SELECT pg_get_viewdef('v')") == f" {query};"
 
 
 def test_a_check_works_in_its_authors_zone(world: World) -> None:
@@ -194,7 +249,7 @@ def pg_dump(url: str, zone: str, *options: str) -> subprocess.CompletedProcess[s
 
 
 def test_a_dump_means_the_same_in_any_zone(world: World, urls: tuple[str, str]) -> None:
-    queries = [world.generator.fill(form) for form in QUERIES]
+    queries = [world.generator.fill(form) for form in QUERIES + UNNAMEABLE_QUERIES]
     for number, query in enumerate(queries):
         run(world.author, f"CREATE VIEW v{number} AS {query}")
     test = world.generator.fill("{test}")

@@ -94,8 +94,8 @@ pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
         return Ok(Some(view.sql.clone()));
     }
     match shown_definition(view, listing.catalog, server.names())? {
-        shown if listing.dump.is_none() => Ok(shown),
         Some(shown) => portable.view(view, &shown).map(Some),
+        None if listing.dump.is_none() => Ok(None),
         None => Err(SqlError::unsupported(format_args!(
             "dumping view {}, which no text of today would mean,",
             view.qualified_name()

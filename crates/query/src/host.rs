@@ -90,6 +90,18 @@ pub trait Host: Sync {
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()>;
 
+    /// The same for a table that writes instants into text, in `zone` and not in the session's.
+    fn rows_in(
+        &self,
+        _zone: &daybook_value::TimeZone,
+        _id: u32,
+        _args: &[Value],
+        _bounds: &Bounds,
+        _emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
+    ) -> Result<()> {
+        Err(SqlError::unsupported("reading a system table here"))
+    }
+
     /// The bytes of each of these committed entries. It may wait for the log.
     fn entries(&self, _positions: &[Position]) -> Result<Vec<Vec<u8>>> {
         Err(SqlError::unsupported("reading the log here"))

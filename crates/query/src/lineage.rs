@@ -21,6 +21,14 @@ pub(crate) fn digests(Branch { node, outputs }: &Branch) -> Vec<u64> {
     each.collect()
 }
 
+/// Whether one of `slots` decides the rows or an output.
+pub(crate) fn depends_on(Branch { node, outputs }: &Branch, slots: &[Slot]) -> bool {
+    let mut trace = Trace::default();
+    trace.read(outputs);
+    trace.node(node);
+    slots.iter().any(|slot| trace.live.contains_key(slot))
+}
+
 #[derive(Default)]
 struct Trace {
     hash: Xxh3,

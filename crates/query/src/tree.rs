@@ -209,6 +209,8 @@ pub(crate) enum Source {
         /// constant, and then that view's id or NULL. The host gets them after the arguments, but
         /// they are no part of a lineage.
         written: Vec<Value>,
+        /// In a view, the zone in which the host writes instants into text.
+        zone: daybook_value::OwnZone,
     },
     /// The items of the one argument, an array, row after row.
     Work,

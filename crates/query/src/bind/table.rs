@@ -505,7 +505,14 @@ impl Binder<'_> {
                 places.next().is_some_and(|at| !self.extensions.hides_column(table.id, at))
             });
         }
-        let source = Source::Virtual { name: name.into(), table, written };
+        let mut zone = None;
+        // These write rows or values into text, in their columns `old` and `new`.
+        if matches!(name, "changes" | "schema_changes") {
+            let texts = columns.iter().filter(|it| matches!(&*it.name, "old" | "new"));
+            self.note_zone_of_documents(texts.filter_map(|it| it.value.expr.as_slot()));
+            zone = self.own_zone(daybook_value::Dependence::Settings);
+        }
+        let source = Source::Virtual { name: name.into(), table, written, zone };
         Ok(Query { node: Node::Generate(Generator { source, args, slots }), columns })
     }
 }

@@ -213,15 +213,19 @@ pub(super) fn generate(
                 give(values, row)
             })
         }
-        Source::Virtual { table, written, .. } => {
+        Source::Virtual { table, written, zone, .. } => {
             let (mut args, bounds) =
                 (Expr::eval_all(args, row, env)?, integer_bounds(bounds, row, env)?);
             args.extend(written.iter().cloned());
             let mut flow = Ok(());
-            env.context.host.rows(table.id, &args, &bounds, &mut |values| {
+            let emit = &mut |values: &[Value]| {
                 flow = give(values, row);
                 Ok(flow.is_ok())
-            })?;
+            };
+            match zone {
+                None => env.context.host.rows(table.id, &args, &bounds, emit)?,
+                Some(zone) => env.context.host.rows_in(zone, table.id, &args, &bounds, emit)?,
+            }
             flow
         }
     }

@@ -22,7 +22,7 @@ use daybook_projection::ReadAt;
 use daybook_query::{Bounds, Edition, Extensions, Host, HostFunction, Occasion, VirtualTable};
 use daybook_store::{Reader, Snapshot};
 use daybook_system::{Shown, System, SystemNames};
-use daybook_value::{Result, TimeZone, Type, Value, interrupt};
+use daybook_value::{Context, Result, TimeZone, Type, Value, interrupt};
 
 use self::functions::FUNCTIONS;
 pub use self::functions::asks_only_session;
@@ -235,6 +235,14 @@ impl SessionHost<'_> {
     }
 
     fn with_log<T>(&self, work: impl FnOnce(&System<'_>) -> Result<T>) -> Result<T> {
+        self.with_log_in(&self.job.settings.zone, work)
+    }
+
+    fn with_log_in<T>(
+        &self,
+        zone: &TimeZone,
+        work: impl FnOnce(&System<'_>) -> Result<T>,
+    ) -> Result<T> {
         self.budget.may_block()?;
         let (job, shared) = (self.job, self.job.shared());
         work(&System {
@@ -253,7 +261,7 @@ impl SessionHost<'_> {
             today: self.today,
             role: job.role(),
             search_path: &job.settings.search_path,
-            context: job.context(),
+            context: Context { zone: zone.clone(), ..job.context() },
             waits: &self.budget.log_waits,
             check: &|| interrupt::advance(1),
         })
@@ -360,10 +368,21 @@ impl Host for SessionHost<'_> {
             return rows.rows(self.view.edition()?, id, args, bounds, emit);
         }
         if SystemNames::has(id) {
-            self.check_names_have_committed(args)?;
-            return self.with_log(|log| log.rows(id, args, bounds, emit));
+            return self.rows_in(&self.job.settings.zone, id, args, bounds, emit);
         }
         (TABLES[id as usize].rows)(self, args, bounds, emit)
+    }
+
+    fn rows_in(
+        &self,
+        zone: &TimeZone,
+        id: u32,
+        args: &[Value],
+        bounds: &Bounds,
+        emit: &mut Emit<'_>,
+    ) -> Result<()> {
+        self.check_names_have_committed(args)?;
+        self.with_log_in(zone, |log| log.rows(id, args, bounds, emit))
     }
 
     fn entries(&self, positions: &[Position]) -> Result<Vec<Vec<u8>>> {

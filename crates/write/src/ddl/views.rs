@@ -7,7 +7,7 @@ use daybook_catalog::{
 };
 use daybook_format::Space;
 use daybook_query::{
-    Binder, identifier, is_catalog_name, is_read_whole, parse_query, shown_definition,
+    Binder, Portable, identifier, is_catalog_name, is_read_whole, parse_query, shown_definition,
 };
 use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -49,24 +49,18 @@ impl Editor<'_, '_> {
         if replaced.is_none() && self.is_taken(&name) {
             return self.skip_if(*if_not_exists, already_exists(&name.name));
         }
-        let sql = stored_text(query, parse_query)?;
+        let (given, mut query) = (stored_text(query, parse_query)?, query.clone());
+        let zone = Portable::take_zone(&mut query)?.map_or(self.zone(), |it| it.name().to_owned());
+        let (query, sql) = (&query, query.to_string());
         // A definition that is only given again keeps its meaning, and so its types.
         let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
-        let mut reading = same.map_or(self.reading()?, |old| old.reading);
+        let reading = same.map_or(self.reading()?, |old| old.reading);
         if let Some(relation @ Relation::View(old)) = &replaced
             && same.is_none()
             && renames.is_empty()
-            && shown_definition(old, &self.catalog, self.run.extensions)?.as_ref() == Some(&sql)
+            && self.respells(old, &given, &zone)?
         {
-            if old.zone_name() == self.zone() {
-                return self.save_unchanged(relation, old);
-            }
-            // An early view is known by having no zone, so it cannot take one and keep its meaning.
-            if !old.is_early() {
-                return self
-                    .save_unchanged(relation, &View { zone: self.zone(), ..View::clone(old) });
-            }
-            reading = old.reading;
+            return self.save_unchanged(relation, old);
         }
         let (mut columns, read) = self.bind_view(query, reading)?;
         for schema in read.iter().filter_map(|&id| self.catalog.schema_of(id)) {
@@ -113,7 +107,7 @@ impl Editor<'_, '_> {
             name: name.name.clone(),
             path: self.path_to(&sources)?,
             sql,
-            zone: self.zone(),
+            zone,
             reading,
             columns,
             sources,
@@ -153,6 +147,16 @@ impl Editor<'_, '_> {
         let needed = self.run.extensions.search_path().iter().filter(is_needed);
         let is_plain = needed.clone().all(|schema| schema == PUBLIC) || !self.has_schemas()?;
         Ok(if is_plain { SearchPath::default() } else { needed.collect() })
+    }
+
+    /// Whether `sql`, saved in `zone`, is only another spelling of what the view does.
+    fn respells(&self, view: &View, sql: &str, zone: &str) -> Result<bool> {
+        let (catalog, extensions) = (&self.catalog, self.run.extensions);
+        let Some(in_own_zone) = shown_definition(view, catalog, extensions)? else {
+            return Ok(false);
+        };
+        Ok(in_own_zone == sql && view.zone_name() == zone
+            || Portable { catalog, extensions, dump: None }.view(view, &in_own_zone)? == sql)
     }
 
     /// It keeps its stored text, so that its grants go on covering its past.

@@ -1,7 +1,8 @@
 """Saving a view's shown definition from another time zone shuts its readers out of its past.
 
-Steps: a nurse may read two views of `SELECT *`. Each is saved again from pg_get_viewdef(), in New York's zone.
-Expected: she can still read the past of the view that no zone affects. The other now shows less, so its past is closed.
+Steps: a nurse may read two views of `SELECT *`. In New York's zone, each is saved again from pg_get_viewdef(), and then
+from its first text with the columns spelt out.
+Expected: the shown text changes neither view. The other text makes one show less, so only that one's past is closed.
 Got: 42501 for both.
 CONTROL=1 stays in UTC, where both stay open.
 """
@@ -31,12 +32,16 @@ def check() -> list[str]:
         if not CONTROL:
             db.execute("SET TimeZone = 'America/New_York'")
         nurse, wrong = c.connect(user="nurse", password="pw"), []
-        for view in "every", "recent":
+        for view, where in ("every", ""), ("recent", " WHERE at > '2027-01-01'"):
             [(shown,)] = db.execute(f"SELECT pg_get_viewdef('{view}'::regclass)")
-            db.execute(f"CREATE OR REPLACE VIEW {view} AS {shown}")
-            got = [ask(nurse, f"SELECT id FROM {view} {clause}") for clause in ("", then)]
-            expected = [[(1,)]] * 2 if CONTROL or view == "every" else [[], "42501"]
-            wrong += [f"{view} now and then: expected {expected}, got {got}"] * (got != expected)
+            for text in shown, f"SELECT id, at FROM visit{where}":
+                db.execute(f"CREATE OR REPLACE VIEW {view} AS {text}")
+                got = [ask(nurse, f"SELECT id FROM {view} {clause}") for clause in ("", then)]
+                is_kept = CONTROL or view == "every" or text == shown
+                expected = [[(1,)]] * 2 if is_kept else [[], "42501"]
+                wrong += [f"{text} now and then: expected {expected}, got {got}"] * (
+                    got != expected
+                )
         return wrong
 
 

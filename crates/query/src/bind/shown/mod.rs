@@ -93,11 +93,13 @@ impl Binder<'_> {
             Err(error) if is_misfit(&error) => return Ok(None),
             bound => bound?,
         };
-        Ok(Some(Trial {
-            names: query.columns.iter().map(|column| column.name.clone()).collect(),
-            lineage: lineage::digests(&query.into_branch()),
-            meanings: *self.meanings.unwrap_or_default(),
-            classes: self.classes,
-        }))
+        let names = query.columns.iter().map(|column| column.name.clone()).collect();
+        let (branch, mut meanings) = (query.into_branch(), *self.meanings.unwrap_or_default());
+        let zones = &mut meanings.zones;
+        if !zones.documents.is_empty() && lineage::depends_on(&branch, &zones.documents) {
+            zones.others += 1;
+        }
+        let lineage = lineage::digests(&branch);
+        Ok(Some(Trial { names, lineage, meanings, classes: self.classes }))
     }
 }

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, Spanned};
 use sqlparser::tokenizer::Span;
 
 use crate::bind::{Binder, Typed};
-use crate::{Expr, identifier};
+use crate::{Expr, Slot, identifier};
 
 /// Identifies an expression in a text. A span is not enough, since a cast has that of its operand.
 pub(super) type Place = (Span, String);
@@ -22,6 +22,9 @@ pub(in crate::bind) struct ZoneUses {
     pub(super) constants: usize,
     /// How many other casts and calls read the zone.
     pub(super) others: usize,
+    /// The system functions' columns that have instants written into text. They count among
+    /// `others` once the query is known to use one.
+    pub(super) documents: Vec<Slot>,
     /// How each of those casts and calls can name its zone, if it can. `None` unless it is asked for.
     pub(super) edits: Option<BTreeMap<Place, Edit>>,
     /// The expressions being bound, outermost first. Kept only with `edits`.
@@ -250,6 +253,12 @@ impl Binder<'_> {
     pub(in crate::bind) fn note_zone_of_steps(&mut self, ty: Type, step: &Expr) {
         if let Some(uses) = self.zone_uses() {
             uses.others += usize::from(is_instant(ty) && !is_elapsed_time(step));
+        }
+    }
+
+    pub(in crate::bind) fn note_zone_of_documents(&mut self, slots: impl Iterator<Item = Slot>) {
+        if let Some(uses) = self.zone_uses() {
+            uses.documents.extend(slots);
         }
     }
 
