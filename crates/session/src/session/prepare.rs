@@ -161,8 +161,13 @@ impl Session {
                 })
             }
             Err(error) if repeated.is_some() || may_fit_later(&error) => {
-                let (declared, description) =
-                    (source.declared_types(), columns.map(Some).ok_or(error));
+                // A plan's error here would tell a repeat that its write had not committed.
+                let write = repeated.as_ref().and_then(|(it, _)| self.rowless_write(it, &source));
+                let description = match (columns, write) {
+                    (None, None) => Err(error),
+                    (columns, _) => Ok(columns),
+                };
+                let (declared, step) = (source.declared_types(), step.or(write.flatten()));
                 let recorded = step.map(|step| step.statement.argument_types.clone());
                 let parameters =
                     recorded.filter(|it| it.len() == declared.len()).unwrap_or(declared);

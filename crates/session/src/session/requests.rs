@@ -50,6 +50,19 @@ impl Session {
         rest.iter().chain(passed).find(|step| step.shape == shape && has_rows(step))
     }
 
+    /// `Some` if the record can answer a write that has no stored rows, with the step if that is
+    /// known. One that failed is known only once its arguments have come.
+    pub(super) fn rowless_write<'a>(
+        &self,
+        record: &'a Record,
+        source: &Source,
+    ) -> Option<Option<&'a Recorded>> {
+        let shape = Some(Fingerprint::shape(self.shared(), &source.outline));
+        let step = record.steps.iter().find(|step| step.shape == shape && step.result.is_ok());
+        let has_failed = record.steps.iter().any(|it| it.shape.is_none() && it.result.is_err());
+        (source.is_write && (step.is_some() || has_failed)).then_some(step)
+    }
+
     /// The query by which an earlier try copied a whole table, whose columns may have changed since.
     pub(super) fn query_of_first_copy(
         &mut self,

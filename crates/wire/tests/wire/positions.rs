@@ -104,3 +104,32 @@ async fn a_report_that_goes_with_a_failed_result_is_made_again() {
     assert_eq!(a.answer().await, "SET, error 23503, ready I");
     assert_eq!(a.zone, zone);
 }
+
+#[tokio::test]
+async fn a_repeat_is_described_though_no_retained_position_can_plan_its_write() {
+    let cluster = Cluster::start().await;
+    let mut a = cluster.client().await;
+    a.script("CREATE TABLE t (k INT); CREATE TABLE gone (k INT); INSERT INTO t VALUES (1)");
+    a.answer().await;
+    let past = a.positions.last().unwrap();
+    let writes = [
+        format!("INSERT INTO t SELECT k FROM t AS OF POSITION {past}"),
+        "INSERT INTO gone VALUES (1)".into(),
+    ];
+    for is_repeat in [false, true] {
+        for (id, write) in writes.iter().enumerate() {
+            a.run(&format!("SET LOCAL daybook.request_id = '{id}'"));
+            let answer =
+                a.parse("", write).describe("S").bind("", &[]).execute(0).sync().answer().await;
+            assert_eq!(
+                answer, "SET, 0 parameters, no data, INSERT 0 1, ready I",
+                "{is_repeat}: {write}"
+            );
+        }
+        let mut other = cluster.engine.session("admin").await.unwrap();
+        other.query("DROP TABLE IF EXISTS gone").await.unwrap();
+        let horizon = other.position().unwrap();
+        other.query(&format!("CALL daybook.advance_horizon({horizon})")).await.unwrap();
+    }
+    assert!(a.script("SELECT count(*) FROM t").answer().await.contains("[2]"));
+}
