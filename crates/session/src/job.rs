@@ -356,10 +356,11 @@ impl Job {
         pace: Pace,
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
-        // A policy that is newer than its transaction's snapshot may read a table that is too.
+        // Lookups are planned by today's tables, which may be newer than a transaction's snapshot.
         let (version, mut present) = (sight.today.version(), None);
         if !planned.1.guards().lookups.is_empty()
             && (sight.snapshot.position().next()..Position::UNCOMMITTED).contains(&version)
+            && !self.can_look_up_in(planned.1, sight)?
         {
             let view = self.shared().projection.view();
             present = Some(view.at(version.max(view.horizon()))?);
@@ -367,7 +368,20 @@ impl Job {
         self.read_beside(planned, (sight, present.as_ref()), pace, sink)
     }
 
-    /// The same, with any lookups of its policies made in `present`.
+    /// Whether the snapshot has each table that the plan's policies read, as it is stored today.
+    fn can_look_up_in(&self, planned: &Planned, sight: &Sight<'_>) -> Result<bool> {
+        let then = self.shared().catalogs.of(sight.snapshot)?;
+        let mut tables =
+            planned.guards().lookups.iter().filter_map(|it| sight.today.table_by_id(it.id));
+        Ok(tables.all(|today| {
+            then.table_by_id(today.id).is_some_and(|then| {
+                (then.space(), &then.columns) == (today.space(), &today.columns)
+                    && today.indexes.iter().all(|index| then.indexes.contains(index))
+            })
+        }))
+    }
+
+    /// [`Job::read`], with any lookups of its policies made in `present`.
     pub fn read_beside(
         &self,
         (source, planned, plan): (&Source, &Planned, &ReadPlan),

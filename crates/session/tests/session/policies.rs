@@ -96,3 +96,28 @@ async fn a_policy_judges_every_past_in_todays_types() {
         }
     }
 }
+
+#[tokio::test]
+async fn lookups_stay_in_the_snapshot_unless_their_table_is_newer() {
+    let cluster = Cluster::start();
+    let admin = &mut cluster.session(0, "admin").await;
+    let setup = "CREATE ROLE clerk LOGIN; CREATE TABLE rx (id int PRIMARY KEY);
+        CREATE TABLE mine (id int PRIMARY KEY); CREATE VIEW own AS SELECT id FROM mine;
+        INSERT INTO rx VALUES (1), (2), (3); INSERT INTO mine VALUES (1);
+        GRANT SELECT ON rx, own TO clerk; ALTER TABLE rx ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON rx USING (id IN (SELECT id FROM own))";
+    admin.query(setup).await.unwrap();
+    let clerk = &mut cluster.session(0, "clerk").await;
+    assert_eq!(say(clerk, "BEGIN; SELECT id FROM rx").await, ["BEGIN", "| 1"]);
+    let anew = "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (3);
+        CREATE OR REPLACE VIEW own AS SELECT id FROM later";
+    for (change, seen) in [
+        ("UPDATE mine SET id = 2; CREATE TABLE unrelated (k int)", "| 1"),
+        ("GRANT SELECT ON mine TO clerk; ALTER TABLE mine RENAME TO hers", "| 1"),
+        ("ALTER POLICY p ON rx USING (EXISTS (SELECT FROM own WHERE own.id = rx.id))", "| 1"),
+        (anew, "| 3"),
+    ] {
+        admin.query(change).await.unwrap();
+        assert_eq!(say(clerk, "SELECT id FROM rx").await, [seen], "{change}");
+    }
+}
