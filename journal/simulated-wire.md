@@ -34,3 +34,14 @@ The first 1,300 seeds had 2 failures, both in the check: an answer that was in t
 A lost disk now counts for every answer whose wait had begun. In 1,200 of those seeds, 24,842 messages were whole transactions with no Parse, and 64,735 were parts of one.
 
 A slow client's own pauses count toward the wait that can excuse `YD003`. Half of the seeds have no such client, and judge that as closely as before.
+
+## Views, policies, zones and work in parts
+
+The views use only the two columns that no seed drops, so every change of schema can still be drawn beneath them. The policy and the work in parts got a third table with fixed keys.
+On the first two, the model would have had to know where a part ends among rows that come and go, and only the entry's count of rows says that. The policy looks up the first table, so its lookups still meet every kind of write.
+
+Privileges are today's, and not the snapshot's. So the model tries each set that was in force while a query ran, and one of them must give the answer.
+
+Before the fixes of the same day had landed, the first 400 seeds found [S78](bugs/S78-failed-view-condition-probes-rows.md) 11 times, and the cast that quotes a hidden row once.
+They and the next 600 also found two new wrong answers, [W242](bugs/W242-described-repeat-told-it-failed.md) and [W243](bugs/W243-lookups-leave-snapshot.md).
+Three more failures were the new check's: the repeat of a failed request rightly gets `42501` once its policy may hide the stored rows, or once the answer of a view has expired.

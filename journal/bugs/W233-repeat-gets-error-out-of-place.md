@@ -15,11 +15,4 @@ Any error that displaces an answer of a committed request becomes `40003`, even 
 
 *Test.* `a_stored_error_never_stands_in_for_a_committed_answer`, in `session`.
 
-**R131.**
-
-| Seeds | What happened | As far as traced |
-|---|---|---|
-| 2182305374488189, 2182305374492345, 2182305374493227, and most of those in the check's table | `40001` with no cause that the check knows | Two had seen a `42501` under a savepoint |
-| 2182305374493023 | No position gave the answers | By its trace the answers are right. The check judges an old denial by the wrong table after a swap of names |
-| 1101851959100494, 2087479256802144 | The check panicked | It looks up a table's name that its model lacks |
-| 37427103103172 | An entry was dated 215 ms in the past | Not traced |
+**R131** has [its own file](R131-checks-and-a-late-ping.md).

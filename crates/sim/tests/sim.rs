@@ -109,6 +109,9 @@ fn sql_sessions_keep_every_promise() {
         "stale",
         "cut-off",
         "hung-up",
+        "bad-cast",
+        "part",
+        "work-done",
     ];
     for ending in endings.map(|ending| format!("sql-{ending}")) {
         assert!(tally.work.get(&*ending) > Some(&10), "{ending} is rare: {:?}", tally.work);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_format::probe::planted;
 use daybook_value::Result;
 
 use super::{Fenced, Planner, Step, Wanted};
@@ -55,7 +56,10 @@ impl Planner<'_> {
         }
         self.fold(&mut wanted.filter);
         let varying = input.filled();
-        let on_trial = self.session.filter(|env| !view.is_in_policy && view.is_trial_due(env));
+        let on_trial = self.session.filter(|env| match view.is_in_policy {
+            true => planted("sql-policy-hides-good-rows") && view.is_restricted(env),
+            false => view.is_trial_due(env) && !planted("sql-view-lets-rows-be-probed"),
+        });
         let (mut failed_trial, mut is_held) = (None, false);
         match (on_trial, &view.trial) {
             (Some(env), Trial::Before(whole)) => {

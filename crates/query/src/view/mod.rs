@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 use daybook_catalog::{Catalog, View};
 use daybook_format::Space;
+use daybook_format::probe::planted;
 use daybook_value::{Result, SqlError, SqlState};
 
 pub(crate) use self::risk::{Origins, Risk, is_total};
@@ -96,7 +97,7 @@ impl FallibleView {
     /// An error from beneath it, as its reader may see it.
     #[cold]
     pub fn discreet(&self, error: SqlError, env: &Env) -> SqlError {
-        if !self.is_restricted(env) {
+        if !self.is_restricted(env) || planted("sql-view-quotes-hidden-row") {
             if let Some(occasion) = env.context.host.occasion() {
                 self.tables.iter().for_each(|&table| occasion.note_quoted(table));
             }

@@ -4,6 +4,7 @@
 //! takes the place of the first of them, and all the rest are forgotten. An error that takes
 //! another statement's place always passes through the fate of the request.
 
+use daybook_format::probe::planted;
 use daybook_projection::Script;
 use daybook_value::{Result, SqlError, SqlState};
 
@@ -84,7 +85,8 @@ impl Work {
             loses_savepoint: loses_savepoint && !keeps_run,
             outlasts_end: keeps_run && !self.has_locks(),
         });
-        let displaces_answer = replaced.is_some() && !is_at_fault;
+        let displaces_answer =
+            replaced.is_some() && !is_at_fault && !planted("sql-stored-error-out-of-place");
         // A repeat is given its first try's transient errors as they were, each in its own place.
         let is_as_stored = !displaces_answer && stored.as_ref() == Some(&error);
         let fate = if is_as_stored { self.fate } else { fate_of_request };

@@ -65,10 +65,7 @@ impl Checker {
             transactions: transactions::Transactions::default(),
             projections: projections::Projections::default(),
             records: records::Records::default(),
-            sql: profile
-                .sql
-                .as_ref()
-                .map(|it| sql::Ledger::new(!profile.faults.is_empty(), it.is_clerk_synced)),
+            sql: profile.sql.as_ref().map(|it| sql::Ledger::new(!profile.faults.is_empty(), it)),
             horizon_everywhere: Position::ORIGIN,
             may_fail_fetches: profile.has_caches && !profile.faults.is_empty(),
             failed_fetches: FailedFetches::default(),

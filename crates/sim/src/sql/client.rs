@@ -18,6 +18,7 @@ use super::line::{Dropping, Line, Mishaps};
 use super::link::Doors;
 use super::replies::{Response, STALE};
 use super::step::{Role, SCHEMA, Step};
+use super::views::{self, UTC, ZONES, Zone};
 use crate::check::Checker;
 use crate::check::sql::{Exchange, Ledger, Seen, TryId, Wait, is_transient};
 use crate::profile::{millis, pick, up_to};
@@ -57,8 +58,10 @@ impl Client {
     pub async fn create_schema(&mut self) {
         let mode = if self.habits.is_clerk_synced { "synced" } else { "strict" };
         let mode = format!("ALTER ROLE clerk SET daybook.read_log = '{mode}'");
-        let script =
-            format!("BEGIN; SET LOCAL daybook.request_id = 'schema'; {SCHEMA}; {mode}; COMMIT");
+        let views = views::schema(self.habits.charts);
+        let script = format!(
+            "BEGIN; SET LOCAL daybook.request_id = 'schema'; {SCHEMA}; {views}; {mode}; COMMIT"
+        );
         loop {
             self.connect().await;
             if self.command(&script).await {
@@ -72,11 +75,24 @@ impl Client {
             let ledger = self.ledger();
             (ledger.next_request(), ledger.first(), ledger.commit(), ledger.last_reader())
         };
-        let (rng, role, keys) = (&mut self.rng, self.role, self.habits.keys);
-        let mut draw = Draw { rng, role, keys, request, first, commit, last_reader };
+        let (rng, role, Sql { keys, charts, has_zones, .. }) =
+            (&mut self.rng, self.role, &self.habits);
+        let zone = if *has_zones { pick(rng, &ZONES) } else { UTC };
+        let mut draw = Draw {
+            rng,
+            role,
+            keys: *keys,
+            charts: *charts,
+            zone,
+            request,
+            first,
+            commit,
+            last_reader,
+        };
         let program = draw.program(&self.habits.themes);
-        let has_id = program.iter().any(Step::writes) && self.rng.random_bool(self.habits.ids);
-        self.request(&program, has_id).await;
+        let may_have_id = program.iter().any(Step::writes) && !is_in_parts(&program);
+        let has_id = may_have_id && self.rng.random_bool(self.habits.ids);
+        self.request(&program, has_id, zone).await;
         if self.rng.random_ratio(1, 30) {
             self.line = None;
         }
@@ -84,15 +100,19 @@ impl Client {
     }
 
     /// Returns how its last try ended.
-    pub async fn request(&mut self, program: &[Step], has_id: bool) -> Ending {
+    pub async fn request(&mut self, program: &[Step], has_id: bool, zone: Zone) -> Ending {
         let request = self.ledger().begin_request(self.role);
         let (mut id, mut ending) = (has_id.then(|| format!("request-{request}")), Ending::TryAgain);
-        for _ in 0..if has_id { MOST_TRIES } else { 1 } {
+        let may_repeat = has_id || is_in_parts(program);
+        for _ in 0..if may_repeat { MOST_TRIES } else { 1 } {
             // The person names the request in its entry and in its reads' records.
-            let greeting = format!(
+            let mut greeting = format!(
                 "CLOSE ALL; RESET daybook.request_id; RESET daybook.reason; \
                  SET daybook.person = '{request}'"
             );
+            if self.habits.has_zones {
+                greeting += &format!("; SET TimeZone = '{}'", zone.name);
+            }
             while !self.command(&greeting).await {
                 self.connect().await;
             }
@@ -105,7 +125,7 @@ impl Client {
                 Ending::Closed(next) => id = Some(next.clone()),
                 Ending::TryAgain => {}
                 // As if the answer had been lost on its way.
-                _ if has_id && self.rng.random_ratio(1, 4) => self.line = None,
+                _ if may_repeat && self.rng.random_ratio(1, 4) => self.line = None,
                 _ => break,
             }
             self.think().await;
@@ -238,6 +258,10 @@ impl Client {
         let longest = self.habits.thought * pick(&mut self.rng, &[0, 1, 1, 4]);
         self.around.sleep(up_to(&mut self.rng, longest)).await;
     }
+}
+
+fn is_in_parts(program: &[Step]) -> bool {
+    matches!(program, [Step::InParts(_)])
 }
 
 fn ends_savepoint(step: &Step) -> bool {

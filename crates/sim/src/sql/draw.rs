@@ -6,6 +6,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::step::{Change, Name, Query, Role, Rule, Step, TABLES, Values, When, Write, other};
+use super::views::{CHARTS, HOURS, LOW, NEXTS, Policy, SOUND, Zone};
 use crate::check::before;
 use crate::profile::{pick, some_of};
 
@@ -25,13 +26,33 @@ pub enum Theme {
     Access,
     Horizon,
     WhoLooked,
+    Views,
+    Policies,
+    Zones,
+    Parts,
+    /// Writers that go on from a query below the horizon, whose repeats must get that error again.
+    Expired,
 }
 
 impl Theme {
     /// With weights. Most bugs need two things to meet, so most runs cross just two.
     pub fn mix(rng: &mut impl Rng) -> Vec<(Self, u32)> {
         use Theme::*;
-        let work = [Query, Past, Transaction, Reader, Locks, Cursor, Copy, WhoLooked];
+        let work = [
+            Query,
+            Past,
+            Transaction,
+            Reader,
+            Locks,
+            Cursor,
+            Copy,
+            WhoLooked,
+            Views,
+            Policies,
+            Zones,
+            Parts,
+            Expired,
+        ];
         let upsets = [Schema, Rules, Bulk, Access, Horizon, Write];
         let mut themes = match pick(rng, &[None, None, None, Some(0.4), Some(1.0)]) {
             None => vec![(pick(rng, &work), 10), (pick(rng, &upsets), 10)],
@@ -51,6 +72,9 @@ pub struct Draw<'a> {
     pub rng: &'a mut ChaCha8Rng,
     pub role: Role,
     pub keys: i64,
+    pub charts: i64,
+    /// The session's, for this request.
+    pub zone: Zone,
     /// The request's number.
     pub request: usize,
     /// Where the tables were made.
@@ -101,6 +125,88 @@ impl Draw<'_> {
             Theme::Access => self.change_of_access(table),
             Theme::Horizon => vec![Step::AdvanceHorizon(self.position(self.commit))],
             Theme::WhoLooked => vec![self.last_reader.map_or(Step::LookUpType, Step::WhoLooked)],
+            Theme::Views if self.administers() => self.change_of_access(table),
+            Theme::Views => self.alone_or_among_writes(Self::use_of_view),
+            Theme::Policies if self.administers() => {
+                let policies =
+                    [Policy::Few, Policy::InLow, Policy::InSound, Policy::Morning(self.zone)];
+                let change = Step::SetPolicy(pick(self.rng, &policies));
+                if self.rng.random() {
+                    self.among_others(vec![change])
+                } else {
+                    self.change_of_access(table)
+                }
+            }
+            Theme::Policies => self.alone_or_among_writes(Self::use_of_charts),
+            Theme::Zones if self.administers() => vec![Step::SetPolicy(Policy::Morning(self.zone))],
+            Theme::Zones => self.alone_or_among_writes(Self::use_of_zone),
+            Theme::Expired if self.administers() => vec![Step::AdvanceHorizon(self.commit)],
+            Theme::Expired => {
+                let expired = Step::Select(table, Query::Sum, When::AsOf(self.first));
+                let caught = vec![self.write(), Step::Savepoint, expired, Step::Release];
+                block([self.perhaps_several(Self::statement), caught].concat())
+            }
+            Theme::Parts if self.administers() => vec![Step::InParts(self.request)],
+            Theme::Parts => self.alone_or_among_writes(Self::use_of_any_chart),
+        }
+    }
+
+    fn administers(&mut self) -> bool {
+        self.role == Role::Admin && self.rng.random_ratio(1, 3)
+    }
+
+    fn alone_or_among_writes(&mut self, one: fn(&mut Self) -> Step) -> Vec<Step> {
+        if self.rng.random_ratio(1, 3) {
+            let parts = [
+                self.perhaps_several(Self::write),
+                self.several(one),
+                self.perhaps_several(Self::write),
+            ];
+            return block(parts.concat());
+        }
+        let position = self.position(self.commit);
+        let when =
+            pick(self.rng, &[When::Now, When::Now, When::AsOf(position), When::AtLeast(position)]);
+        vec![match one(self) {
+            Step::Select(name, query, _) => Step::Select(name, query, when),
+            write => write,
+        }]
+    }
+
+    fn one_or_all(&mut self) -> Option<i64> {
+        self.rng.random::<bool>().then(|| self.key())
+    }
+
+    fn use_of_view(&mut self) -> Step {
+        let view = pick(self.rng, &[LOW, SOUND, SOUND, NEXTS]);
+        Step::Select(view, Query::Through(self.one_or_all()), When::Now)
+    }
+
+    fn use_of_charts(&mut self) -> Step {
+        let key = self.one_or_all();
+        let read = |query| Step::Select(CHARTS, query, When::Now);
+        match self.rng.random_range(0..5) {
+            0..2 => Step::RaiseCharts(key),
+            2..4 => read(Query::Through(key)),
+            _ => read(Query::Sum),
+        }
+    }
+
+    fn use_of_any_chart(&mut self) -> Step {
+        let key = Some(self.rng.random_range(0..self.charts));
+        match self.rng.random_range(0..3) {
+            0 => Step::RaiseCharts(key),
+            1 => Step::Select(CHARTS, Query::Through(key), When::Now),
+            _ => Step::Select(CHARTS, Query::Sum, When::Now),
+        }
+    }
+
+    fn use_of_zone(&mut self) -> Step {
+        match self.rng.random_range(0..4) {
+            0 => Step::Select(self.table(), Query::Hours(self.zone), When::Now),
+            1 => Step::Select(HOURS, Query::Through(self.one_or_all()), When::Now),
+            2 => Step::Write(self.table(), Write::Stamp(self.key(), self.zone)),
+            _ => self.use_of_charts(),
         }
     }
 

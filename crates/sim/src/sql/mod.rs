@@ -9,6 +9,7 @@ mod replies;
 mod scripted;
 mod server;
 pub mod step;
+pub mod views;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -24,7 +25,7 @@ use link::Doors;
 pub use replies::{INVITED, LONG, Lines, NULL, Response, STALE};
 pub use scripted::ScriptedLine;
 pub use server::{GENESIS, Server, name_of};
-use step::{Query, Role, Step, TABLES, When};
+use step::{FIRST_CHARTS, Query, Role, Step, TABLES, When};
 
 use crate::profile::{Plot, Profile, micros, millis, pick};
 use crate::witnesses::RECOVERY;
@@ -36,6 +37,8 @@ pub const FIRST_SQL_SEED: u64 = 1_000_000_000_000_000;
 pub const OLD_READS_SEEDS: Range<u64> = 2 * FIRST_SQL_SEED..3 * FIRST_SQL_SEED;
 /// In these, the log is trimmed, and most have projections that cache.
 pub const TRIMMED_SQL_SEEDS: Range<u64> = 3 * FIRST_SQL_SEED..4 * FIRST_SQL_SEED;
+/// Work on so many charts has three parts, or more if others get in its way.
+const MANY_CHARTS: i64 = 800;
 /// How long clients may take to finish where nothing is broken.
 const FINISH: Duration = Duration::from_secs(120);
 
@@ -44,6 +47,9 @@ const FINISH: Duration = Duration::from_secs(120);
 pub struct Sql {
     clients: usize,
     keys: i64,
+    pub charts: i64,
+    /// Whether each request has its own time zone.
+    has_zones: bool,
     themes: Vec<(Theme, u32)>,
     /// The share of writes that have a request id.
     ids: f64,
@@ -91,11 +97,14 @@ impl Profile {
     pub fn with_sql(rng: &mut impl Rng) -> Self {
         let mut profile = Self::witnessed(rng);
         let themes = Theme::mix(rng);
+        let has = |wanted| themes.iter().any(|(theme, _)| *theme == wanted);
         // A thousand rows in tiny files would take most of a campaign's time.
-        profile.tiny &= themes.iter().all(|(theme, _)| *theme != Theme::Bulk);
+        profile.tiny &= !has(Theme::Bulk) && !has(Theme::Parts);
         let mut sql = Sql {
             clients: pick(rng, &[3, 6, 10]),
             keys: pick(rng, &[2, 5, 12]),
+            charts: if has(Theme::Parts) { MANY_CHARTS } else { FIRST_CHARTS },
+            has_zones: has(Theme::Zones),
             themes,
             ids: pick(rng, &[0.0, 0.3, 0.9]),
             cancels: pick(rng, &[0.0, 0.02, 0.2]),
@@ -165,16 +174,18 @@ impl World {
         self.check_witnesses_recover();
     }
 
-    /// Every projection shows both tables, and all their retained history.
+    /// Every projection shows the charts, both other tables, and all the retained history of those.
     fn audit(&mut self, habits: &Sql) {
         let start = self.checker.borrow().sql.as_ref().expect("the run has SQL").oldest_retained();
         for index in self.members() {
             self.add_client(Role::Admin, habits, async move |mut client| {
                 client.home = Some(index);
-                for query in [Query::All, Query::History { start, n: None }] {
-                    for program in TABLES.map(|table| [Step::Select(table, query, When::Now)]) {
-                        while client.request(&program, false).await == Ending::TryAgain {}
-                    }
+                let queries = [Query::All, Query::History { start, n: None }];
+                let reads =
+                    queries.into_iter().flat_map(|query| TABLES.map(|table| (table, query)));
+                for (table, query) in reads.chain([(views::CHARTS, Query::Through(None))]) {
+                    let program = [Step::Select(table, query, When::Now)];
+                    while client.request(&program, false, views::UTC).await == Ending::TryAgain {}
                 }
             });
         }

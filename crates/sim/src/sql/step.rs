@@ -5,6 +5,8 @@
 
 use daybook_format::Position;
 
+use super::views::{Policy, Zone, hour};
+
 pub type Name = &'static str;
 /// A whole row, in the order of its table's columns.
 pub type Values = [i64; 4];
@@ -12,6 +14,8 @@ pub type Values = [i64; 4];
 pub const ARGUMENT: char = '?';
 pub const TABLES: [Name; 2] = ["a", "b"];
 pub const PADDED_KEYS: i64 = 5;
+/// How many charts there always are.
+pub const FIRST_CHARTS: i64 = 16;
 pub const CAP: i64 = 6;
 /// With these rows, an index is built in steps and `TRUNCATE` moves the table.
 pub const BALLAST: std::ops::RangeInclusive<i64> = 100..=1200;
@@ -71,6 +75,11 @@ pub enum Step {
     Restore(Name, Position),
     Alter(Name, Change),
     AdvanceHorizon(Position),
+    /// Adds one to the chart with this key, or to each of the first few.
+    RaiseCharts(Option<i64>),
+    SetPolicy(Policy),
+    /// Adds one to every chart, in parts, under the request's number.
+    InParts(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +106,10 @@ pub enum Query {
     },
     Diff(Position, Position),
     Feed(Position),
+    /// Of a view or the charts: one row, or all.
+    Through(Option<i64>),
+    /// `n` as an hour in the session's zone, and an hour there as one in UTC.
+    Hours(Zone),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +130,8 @@ pub enum Write {
         id: i64,
         x: i64,
     },
+    /// Sets `x` to the hour that a midnight in UTC is in the session's zone.
+    Stamp(i64, Zone),
     RaiseMatching(i64),
     ChangeKey {
         from: i64,
@@ -164,6 +179,19 @@ impl Step {
         matches!(
             self,
             CopyIn(_) | CopyData(..) | Write(..) | Restore(..) | Alter(..) | AdvanceHorizon(_)
+        ) || matches!(self, RaiseCharts(_) | SetPolicy(_) | InParts(_))
+    }
+
+    /// Whether it may give a table other columns, another index or another place for its rows.
+    pub fn may_reshape(&self) -> bool {
+        use Change::*;
+        matches!(
+            self,
+            Self::Write(_, Write::Truncate)
+                | Self::Alter(
+                    _,
+                    ReplaceColumn { .. } | RenameColumn { .. } | CreateIndex | Impose(Rule::Unique)
+                )
         )
     }
 
@@ -227,6 +255,16 @@ impl Step {
             ),
             Self::Alter(table, change) => change.text(table),
             Self::AdvanceHorizon(to) => format!("CALL daybook.advance_horizon({to})"),
+            Self::RaiseCharts(Some(id)) => format!("UPDATE charts SET n = n + 1 WHERE id = ?{id}"),
+            Self::RaiseCharts(None) => {
+                format!("UPDATE charts SET n = n + 1 WHERE id < {FIRST_CHARTS}")
+            }
+            Self::SetPolicy(policy) => {
+                format!("ALTER POLICY seen ON charts USING ({})", policy.condition())
+            }
+            Self::InParts(request) => {
+                format!("CALL daybook.in_parts('work {request}', $$UPDATE charts SET n = n + 1$$)")
+            }
         }
     }
 }
@@ -270,6 +308,15 @@ impl Query {
             Self::Diff(from, to) => {
                 format!("SELECT id, n, _op FROM diff('{table}', {from}, {to}){clause}")
             }
+            Self::Through(Some(id)) => {
+                format!("SELECT id, n FROM {table}{clause} WHERE id = ?{id}")
+            }
+            Self::Through(None) => format!("SELECT id, n FROM {table}{clause} ORDER BY id"),
+            Self::Hours(_) => format!(
+                "SELECT id, {}, extract(hour FROM timestamp '2027-01-01 00:00'::timestamptz \
+                 AT TIME ZONE 'UTC')::int FROM {table}{clause} ORDER BY id",
+                hour("n")
+            ),
             Self::Feed(from) => format!(
                 "SELECT position, (coalesce(new, old) ->> 'id')::int, op, old ->> 'x', new ->> 'x' \
                  FROM daybook.changes({from}, '{table}'){clause} ORDER BY 1, 2, 3"
@@ -297,6 +344,7 @@ impl Write {
                 format!("UPDATE {table} SET n = n + ?{amount} WHERE id = ?{id}{returning}")
             }
             Self::SetX { id, x } => format!("UPDATE {table} SET x = ?{x} WHERE id = ?{id}"),
+            Self::Stamp(id, _) => format!("UPDATE {table} SET x = {} WHERE id = ?{id}", hour("0")),
             Self::RaiseMatching(n) => format!("UPDATE {table} SET n = n + 1 WHERE n = ?{n}"),
             Self::ChangeKey { from, to } => {
                 format!("UPDATE {table} SET id = ?{to} WHERE id = ?{from}")

@@ -7,8 +7,10 @@ use daybook_format::Position;
 
 use super::refusals::{is_transient, oldest_named};
 use super::transcript::{Sent, Transcript};
+use super::views::{BAD_CAST, Sight};
 use super::{Ledger, TryId, Wait};
 use crate::sql::step::{Change, Step, When, Write};
+use crate::sql::views::SECRET;
 use crate::sql::{Lines, Response, STALE};
 
 pub struct Exchange<'a> {
@@ -109,6 +111,7 @@ impl Ledger {
         if !self.has_cause(code, &sent[place].step, attempt, exchange.wait) {
             return Err(format!("`{}` got {code} without a cause", sent[place].step.text()));
         }
+        self.check_quotes_no_hidden_row(&sent[place], exchange)?;
         if !is_transient(code) && code != "YD002" {
             let reader = (attempt.request, self.transcript(attempt).role);
             self.reads.answered(reader, exchange.wait, Kind::Refusal, None);
@@ -121,6 +124,7 @@ impl Ledger {
             "YD002" => "sql-expired",
             "YD004" => "sql-id-closed",
             STALE => "sql-stale",
+            BAD_CAST => "sql-bad-cast",
             _ => "sql-other-error",
         });
         let transcript = self.transcript_mut(attempt);
@@ -136,6 +140,21 @@ impl Ledger {
             transcript.sent.extend(unrun);
         }
         Ok(())
+    }
+
+    fn check_quotes_no_hidden_row(
+        &self,
+        sent: &Sent,
+        exchange: &Exchange<'_>,
+    ) -> Result<(), String> {
+        let (transcript, error) = (self.transcript(exchange.attempt), &exchange.response.error);
+        let mut states =
+            self.timeline.span(transcript.oldest_access(sent), self.known.commit).iter();
+        let is_restricted = states.all(|(_, it)| Sight::of(transcript.role, it).is_restricted);
+        match is_restricted && format!("{error:?}").contains(SECRET) {
+            true => Err(format!("`{}` showed a restricted reader a value", sent.step.text())),
+            false => Ok(()),
+        }
     }
 
     /// Some one position must give every answer so far.
@@ -208,6 +227,10 @@ impl Ledger {
                 seen.present = seen.present.max(position);
                 if by == attempt.number { "sql-committed" } else { "sql-repeated" }
             }
+            None if request.is_in_parts() => {
+                self.check_work_is_done(attempt.request)?;
+                "sql-work-done"
+            }
             None => {
                 self.at_some_position(transcript, |at| {
                     let is_idle = transcript.replay(&self.timeline, at)? == *self.timeline.at(at);
@@ -220,7 +243,7 @@ impl Ledger {
         while let Some(step) = steps.next() {
             match *step {
                 _ if steps.peek() == Some(&&Step::RollbackTo) => {}
-                Step::Alter(_, Change::Revoke | Change::GiveTo(_)) => {
+                Step::Alter(_, Change::Revoke | Change::GiveTo(_)) | Step::SetPolicy(_) => {
                     let position = request.written.map_or(transcript.began.commit, |it| it.0);
                     known.access = known.access.max(position);
                 }
@@ -266,7 +289,7 @@ fn is_read(step: &Step, lines: &Lines, is_first_try: bool) -> bool {
         Step::Declare { .. } | Step::Restore(..) | Step::Write(_, Write::Summarize(_)) => true,
         _ if step.shows_rows() => true,
         Step::Write(_, Write::InsertMissing(_)) => lines[0] != "INSERT 0 2",
-        Step::Write(..) => lines[0].ends_with(" 0"),
+        Step::Write(..) | Step::RaiseCharts(_) => lines[0].ends_with(" 0"),
         _ => false,
     }
 }

@@ -4,6 +4,7 @@
 mod answers;
 mod gaps;
 mod outcomes;
+mod parts;
 mod reads;
 mod refusals;
 mod replay;
@@ -13,6 +14,7 @@ mod tests;
 mod timeline;
 mod transcript;
 mod troubles;
+mod views;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -28,6 +30,7 @@ use timeline::Timeline;
 use transcript::{Known, Sent, Transcript};
 pub use troubles::Wait;
 
+use crate::sql::Sql;
 use crate::sql::step::{Role, Step};
 
 /// One sending of a request. Its entry has the request as its person, and the number as its reason.
@@ -55,6 +58,7 @@ struct Request {
     outcomes: BTreeMap<String, Position>,
     /// Where one of them was last reserved or freed.
     last_mark: Position,
+    progress: parts::Progress,
 }
 
 pub struct Ledger {
@@ -75,16 +79,16 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(has_faults: bool, is_clerk_synced: bool) -> Self {
+    pub fn new(has_faults: bool, habits: &Sql) -> Self {
         Self {
             has_faults,
-            timeline: Timeline::new(),
+            timeline: Timeline::new(habits.charts),
             requests: Vec::new(),
             known: Known::default(),
             first: Position::ORIGIN,
             horizon: Position::ORIGIN,
             schema_changed: Position::ORIGIN,
-            reads: reads::Reads::new(is_clerk_synced),
+            reads: reads::Reads::new(habits.is_clerk_synced),
             troubles: troubles::Troubles::default(),
             counts: BTreeMap::new(),
             dialogue: Vec::new(),
@@ -117,6 +121,9 @@ impl Ledger {
             && (0..2).any(|id| its.with_id(id).clerk_may_read && !told.with_id(id).clerk_may_read)
         {
             return Some("a REVOKE");
+        }
+        if view.tip().position >= self.first && its.policy != told.policy {
+            return Some("an ALTER POLICY");
         }
         (view.horizon() < self.known.horizon).then_some("a horizon")
     }
@@ -155,6 +162,7 @@ impl Ledger {
             has_failed: false,
             outcomes: BTreeMap::new(),
             last_mark: Position::ORIGIN,
+            progress: parts::Progress::default(),
         });
         self.requests.len() - 1
     }
@@ -204,14 +212,21 @@ impl Ledger {
         if entry.body.writes().all(|write| spaces::REQUESTS.range().contains(write.key)) {
             return self.settle(attempt, is_outcome, position);
         }
-        self.apply(attempt, position)
-            .unwrap_or_else(|wrong| panic!("{attempt} committed at {position}, but {wrong}"));
+        match self.requests[request].is_in_parts() {
+            true => self.apply_part(request, entry),
+            false => self.apply(attempt, position),
+        }
+        .unwrap_or_else(|wrong| panic!("{attempt} committed at {position}, but {wrong}"));
     }
 
     fn apply(&mut self, attempt: TryId, position: Position) -> Result<(), String> {
         self.dialogue.push(format!("{attempt} has committed at {position}"));
-        if self.transcript(attempt).has(|step| matches!(step, Step::Alter(..))) {
+        if self.transcript(attempt).has(|step| matches!(step, Step::Alter(..) | Step::SetPolicy(_)))
+        {
             self.schema_changed = position;
+        }
+        if self.transcript(attempt).has(Step::may_reshape) {
+            self.timeline.reshapings.insert(position);
         }
         let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
         let is_given_up =

@@ -28,6 +28,7 @@ impl Ledger {
             assert!(is_true, "{attempt} got {code}, but try {by} had committed at {position}");
         }
         self.check_id_is_free(attempt);
+        self.check_call_took_nothing(attempt);
     }
 
     /// The connection has ended with no answer. Without `BEGIN`, only the last byte of a request
@@ -35,7 +36,8 @@ impl Ledger {
     pub fn hang_up(&mut self, attempt: TryId, is_amid_request: bool) {
         self.count(if is_amid_request { "sql-cut-off" } else { "sql-hung-up" });
         let transcript = self.transcript_mut(attempt);
-        let is_implicit = !transcript.has(|it| !matches!(it, Step::SetLocal(..) | Step::Write(..)));
+        let is_implicit = !transcript
+            .has(|it| !matches!(it, Step::SetLocal(..) | Step::Write(..) | Step::RaiseCharts(_)));
         transcript.is_cut_off = is_amid_request && is_implicit;
     }
 

@@ -3,13 +3,15 @@
 use daybook_format::Position;
 
 use super::transcript::{Sent, Transcript};
+use super::views::{BAD_CAST, BASE};
 use super::{Ledger, TryId, Wait};
 use crate::sql::STALE;
 use crate::sql::step::{Name, Query, Step, When, Write};
+use crate::sql::views::CHARTS;
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
-    code.starts_with("23")
+    code.starts_with("23") || code == BAD_CAST
 }
 
 /// Whether the same request may succeed if it is sent again.
@@ -37,6 +39,8 @@ impl Ledger {
                 transcript.began.commit,
                 self.known.commit,
             );
+        let may_be_withheld =
+            may_be_withheld || transcript.may_lose_charts(&self.timeline, self.known.commit);
         let has_expired = transcript.began.commit < self.horizon;
         let names_expired =
             |sent: &Sent| oldest_named(&sent.step).is_some_and(|position| position < self.horizon);
@@ -58,8 +62,15 @@ impl Ledger {
         let outcome = transcript.id().and_then(|id| request.outcomes.get(id));
         match code {
             _ if *step == Step::End && transcript.has(|it| *it == Step::Commit) => code == "40003",
+            // A view's stored answer is withheld only if it has expired, or may quote a value.
+            "42501" if matches!(*step, Step::Select(name, Query::Through(_), _) if name != CHARTS) =>
+            {
+                let mut states =
+                    self.timeline.span(transcript.began.access, self.known.commit).iter();
+                has_expired || states.any(|(_, tables)| tables.with_id(BASE).clerk_may_read)
+            }
             // The replay judges these.
-            "23503" | "23505" | "23514" | "42501" => true,
+            "23503" | "23505" | "23514" | "42501" | BAD_CAST => true,
             "57014" => transcript.is_canceled,
             // It also stands for any error that takes a writer's command about a savepoint with it,
             // or hides the error that reserved its id, and for another try's reservation that could not be closed.
@@ -141,9 +152,9 @@ impl Ledger {
         };
         // Nor do they show what a write's names stood for.
         let is_bound_anew = |step: &Step| match *step {
-            Step::Write(_, Write::Summarize(_) | Write::Truncate) | Step::Alter(..) => {
-                self.schema_changed > oldest
-            }
+            Step::Write(_, Write::Summarize(_) | Write::Truncate)
+            | Step::Alter(..)
+            | Step::SetPolicy(_) => self.schema_changed > oldest,
             Step::Write(table, _)
             | Step::CopyIn(table)
             | Step::CopyData(table, _)

@@ -6,22 +6,26 @@ use daybook_format::Position;
 
 use super::tables::{Answer, TableId, Tables};
 use super::timeline::Timeline;
+use super::views::Sight;
 use crate::sql::INVITED;
-use crate::sql::step::{BALLAST, Name, Query, Step, When, Write, other};
+use crate::sql::step::{BALLAST, FIRST_CHARTS, Name, Query, Role, Step, When, Write, other};
+use crate::sql::views::is_derived;
 
 pub struct Replay<'a> {
     timeline: &'a Timeline,
     at: Position,
     pub tables: Tables,
+    pub sight: Sight,
     savepoints: Vec<Tables>,
     /// The rows that are left, and the tables that they came from.
     cursor: (VecDeque<String>, Vec<TableId>),
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(timeline: &'a Timeline, at: Position) -> Self {
+    pub fn new(timeline: &'a Timeline, at: Position, role: Role) -> Self {
         let tables = timeline.at(at).clone();
-        Self { timeline, at, tables, savepoints: Vec::new(), cursor: Default::default() }
+        let sight = Sight::of(role, &tables);
+        Self { timeline, at, tables, sight, savepoints: Vec::new(), cursor: Default::default() }
     }
 
     pub fn run(&mut self, step: &Step) -> Answer {
@@ -45,6 +49,15 @@ impl<'a> Replay<'a> {
             Step::CopyIn(_) => INVITED,
             Step::AdvanceHorizon(_) => "CALL",
             Step::Alter(table, change) => self.tables.alter(table, change),
+            Step::InParts(_) => &self.tables.charts.len().to_string(),
+            Step::SetPolicy(policy) => {
+                self.tables.policy = policy;
+                "ALTER POLICY"
+            }
+            Step::RaiseCharts(key) => {
+                let keys = key.map_or(0..FIRST_CHARTS, |key| key..key + 1);
+                &format!("UPDATE {}", self.sight.raise_charts(keys, &mut self.tables))
+            }
             Step::Savepoint => {
                 self.savepoints.push(self.tables.clone());
                 "SAVEPOINT"
@@ -97,6 +110,10 @@ impl<'a> Replay<'a> {
 
     fn select(&self, table: Name, query: Query, when: When) -> Answer {
         let (tables, at) = self.seen(when);
+        if is_derived(table) {
+            let today = self.sight.lookups_at.map_or(&self.tables, |at| self.timeline.at(at));
+            return self.sight.select(table, query, tables, today);
+        }
         Ok(self.timeline.answer(table, query, tables, at))
     }
 
@@ -104,6 +121,7 @@ impl<'a> Replay<'a> {
     pub fn reads(&self, step: &Step) -> Vec<TableId> {
         let (name, query, when) = match *step {
             Step::Fetch(_) => return self.cursor.1.clone(),
+            Step::Select(name, ..) if is_derived(name) => return Vec::new(),
             Step::Select(table, query, when) => (table, query, when),
             Step::Declare { table, query, .. } => (table, query, When::Now),
             Step::Write(_, Write::Insert(_) | Write::Truncate) => return Vec::new(),

@@ -5,8 +5,10 @@ use std::rc::Rc;
 
 use daybook_format::Position;
 
+use super::views::hour;
 use crate::sql::Lines;
 use crate::sql::step::{BALLAST, CAP, Change, Name, Role, Rule, TABLES, Values, Write, other};
+use crate::sql::views::Policy;
 
 /// What a statement gives, or its SQLSTATE.
 pub type Answer = Result<Lines, String>;
@@ -14,7 +16,12 @@ pub type Answer = Result<Lines, String>;
 pub type TableId = usize;
 
 #[derive(Clone, PartialEq, Eq)]
-pub struct Tables(BTreeMap<Name, Rc<Table>>);
+pub struct Tables {
+    by_name: BTreeMap<Name, Rc<Table>>,
+    /// The `n` of each, by its key.
+    pub charts: Rc<Vec<i64>>,
+    pub policy: Policy,
+}
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct Table {
@@ -90,7 +97,7 @@ impl Table {
 
 impl Tables {
     /// As [`crate::sql::step::SCHEMA`] leaves them.
-    pub fn new() -> Self {
+    pub fn new(charts: i64) -> Self {
         let columns = [Column { name: "x", default: 2 }, Column { name: "y", default: 3 }];
         let table = |id| {
             Rc::new(Table {
@@ -102,29 +109,30 @@ impl Tables {
                 moves: 0,
             })
         };
-        Self(TABLES.into_iter().zip((0..).map(table)).collect())
+        let by_name = TABLES.into_iter().zip((0..).map(table)).collect();
+        Self { by_name, charts: Rc::new(vec![0; charts as usize]), policy: Policy::FIRST }
     }
 
     pub fn named(&self, name: Name) -> &Table {
-        &self.0[name]
+        &self.by_name[name]
     }
 
     pub fn get(&self, name: Name) -> Option<&Rc<Table>> {
-        self.0.get(name)
+        self.by_name.get(name)
     }
 
     pub fn named_mut(&mut self, name: Name) -> &mut Table {
-        Rc::make_mut(self.0.get_mut(name).expect("there is such a table"))
+        Rc::make_mut(self.by_name.get_mut(name).expect("there is such a table"))
     }
 
     pub fn with_id(&self, id: TableId) -> &Table {
-        self.0.values().find(|table| table.id == id).expect("no table is dropped")
+        self.by_name.values().find(|table| table.id == id).expect("no table is dropped")
     }
 
     pub fn commit_at(&mut self, position: Position) {
         let is_written =
             |table: &&mut Rc<Table>| table.rows.values().any(|it| it.position.is_none());
-        for table in self.0.values_mut().filter(is_written) {
+        for table in self.by_name.values_mut().filter(is_written) {
             Rc::make_mut(table)
                 .rows
                 .values_mut()
@@ -157,6 +165,9 @@ impl Tables {
                 ("UPDATE", count)
             }
             Write::SetX { id, x } => ("UPDATE", table.update(id, |row| row[x_place] = x)?),
+            Write::Stamp(id, zone) => {
+                ("UPDATE", table.update(id, |row| row[x_place] = hour(0, zone))?)
+            }
             Write::Summarize(id) => ("UPDATE", table.update(id, |row| row[y_place] = sum)?),
             Write::ChangeKey { from, to } => ("UPDATE", table.update(from, |row| row[0] = to)?),
             Write::RaiseMatching(n) => {
@@ -175,7 +186,7 @@ impl Tables {
 
     /// Call at the end of each statement that writes.
     pub fn check_rules(&self) -> Result<(), String> {
-        let tables = self.0.values();
+        let tables = self.by_name.values();
         let rules = tables.flat_map(|table| table.rules.iter().map(move |&rule| (rule, table)));
         let broken = rules.filter(|(rule, table)| {
             let mut amounts = table.rows.values().map(|row| row.n);
@@ -206,14 +217,16 @@ impl Tables {
             }
             Change::RenameColumn { from, to } => table.columns[table.place(from)].name = to,
             Change::Rename(to) => {
-                let table = self.0.remove(name);
-                self.0.extend(table.map(|table| (to, table)));
+                let table = self.by_name.remove(name);
+                self.by_name.extend(table.map(|table| (to, table)));
             }
             Change::Grant | Change::GiveTo(Role::Clerk) => table.clerk_may_read = true,
             Change::Revoke | Change::GiveTo(Role::Admin) => table.clerk_may_read = false,
             Change::Impose(rule) => _ = table.rules.insert(rule),
             Change::Lift(Rule::Unique) => {
-                self.0.values_mut().for_each(|it| _ = Rc::make_mut(it).rules.remove(&Rule::Unique));
+                self.by_name
+                    .values_mut()
+                    .for_each(|it| _ = Rc::make_mut(it).rules.remove(&Rule::Unique));
             }
             Change::Lift(rule) => _ = table.rules.remove(&rule),
             Change::CreateIndex | Change::DropIndex | Change::GrantWrites => {}

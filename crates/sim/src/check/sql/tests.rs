@@ -6,6 +6,7 @@ use daybook_format::{Position, Time};
 
 use super::tables::Tables;
 use super::{Ledger, TryId, Wait};
+use crate::sql::Sql;
 use crate::sql::step::{Change, Name, Query, Role, Step, When, Write};
 
 const SWAP: [(Name, Name); 3] = [("a", "spare"), ("b", "a"), ("spare", "b")];
@@ -18,8 +19,10 @@ struct Story {
 
 impl Story {
     fn begin(role: Role, before: impl FnOnce(&mut Tables)) -> Self {
-        let mut story =
-            Self { ledger: Ledger::new(false, false), attempt: TryId { request: 0, number: 0 } };
+        let mut story = Self {
+            ledger: Ledger::new(false, &Sql::default()),
+            attempt: TryId { request: 0, number: 0 },
+        };
         story.commit(before);
         let request = story.ledger.begin_request(role);
         story.ledger.begin_try(request);

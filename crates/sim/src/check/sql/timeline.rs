@@ -5,33 +5,39 @@ use std::collections::BTreeSet;
 use daybook_format::Position;
 
 use super::tables::{Row, Table, TableId, Tables};
+use super::views::{BASE, hour};
 use crate::sql::step::{Name, PADDED_KEYS, Query, Role, other};
+use crate::sql::views::UTC;
 use crate::sql::{LONG, Lines, NULL};
 
-/// The tables after each client's entry, from the origin.
-pub struct Timeline(Vec<(Position, Tables)>);
+pub struct Timeline {
+    /// The tables after each client's entry, from the origin.
+    states: Vec<(Position, Tables)>,
+    /// The entries that gave a table other columns, another index or another place for its rows.
+    pub reshapings: BTreeSet<Position>,
+}
 
 impl Timeline {
-    pub fn new() -> Self {
-        Self(vec![(Position::ORIGIN, Tables::new())])
+    pub fn new(charts: i64) -> Self {
+        Self { states: vec![(Position::ORIGIN, Tables::new(charts))], reshapings: BTreeSet::new() }
     }
 
     pub fn push(&mut self, position: Position, mut tables: Tables) {
         tables.commit_at(position);
-        self.0.push((position, tables));
+        self.states.push((position, tables));
     }
 
     fn place(&self, position: Position) -> usize {
-        self.0.partition_point(|(since, _)| *since <= position) - 1
+        self.states.partition_point(|(since, _)| *since <= position) - 1
     }
 
     pub fn at(&self, position: Position) -> &Tables {
-        &self.0[self.place(position)].1
+        &self.states[self.place(position)].1
     }
 
     /// Every state from one position to another, each with the position that made it.
     pub fn span(&self, from: Position, to: Position) -> &[(Position, Tables)] {
-        &self.0[self.place(from.min(to))..=self.place(to)]
+        &self.states[self.place(from.min(to))..=self.place(to)]
     }
 
     /// `tables` are those of position `at`, with the reader's own changes.
@@ -64,6 +70,11 @@ impl Timeline {
             Query::History { start, n } => self.history(table.id, start, at, n),
             Query::Diff(from, to) => self.diff(table.id, from, to),
             Query::Feed(from) => self.feed(name, from, at),
+            Query::Hours(zone) => {
+                let midnight = hour(-zone.offset_hours, UTC);
+                rows.map(|(id, row)| format!("{id}\t{}\t{midnight}", hour(row.n, zone))).collect()
+            }
+            Query::Through(_) => unreachable!("{name} is a plain table"),
         }
     }
 
@@ -123,6 +134,14 @@ impl Timeline {
             }
         }
         lines
+    }
+
+    /// Whether the policy, or the table that it may look up, has changed between these.
+    pub fn has_moved_policy(&self, from: Position, to: Position) -> bool {
+        let mut states = self.span(from, to).array_windows();
+        states.any(|[(_, old), (_, new)]| {
+            old.policy != new.policy || old.with_id(BASE) != new.with_id(BASE)
+        })
     }
 
     /// Whether the role could not read some table, at any time between these.

@@ -8,7 +8,9 @@ use super::refusals::is_modelled;
 use super::replay::Replay;
 use super::tables::{Answer, Table, TableId, Tables};
 use super::timeline::Timeline;
+use super::views::{BAD_CAST, BASE, Sight};
 use crate::sql::step::{Change, Name, Query, Role, Step, TABLES, When, Write};
+use crate::sql::views::{CHARTS, is_derived};
 
 /// What all clients together know at one moment.
 #[derive(Clone, Copy, Default)]
@@ -132,7 +134,7 @@ impl Transcript {
         timeline: &Timeline,
         at: Position,
     ) -> Result<Tables, String> {
-        let mut replay = Replay::new(timeline, at);
+        let mut replay = Replay::new(timeline, at, self.role);
         for sent in self.sent.iter().filter(|sent| is_wanted(&sent.step)) {
             let wrong = |what: &str| format!("at {at}, `{}` {what}", sent.step.text());
             self.check_access(sent, &replay.reads(&sent.step), timeline, at).map_err(wrong)?;
@@ -140,17 +142,63 @@ impl Transcript {
             if matches!(told, Some(Err(code)) if !is_modelled(code)) {
                 continue;
             }
-            let expected = replay.run(&sent.step);
-            if told.map_or(expected.is_err(), |told| *told != expected) {
+            let is_right = |expected: &Answer| told.map_or(expected.is_ok(), |it| it == expected);
+            let expected = match sent.step {
+                Step::Select(name, ..) if is_derived(name) => {
+                    let answers = self.sights(sent, timeline, at).into_iter().map(|sight| {
+                        let own = std::mem::replace(&mut replay.sight, sight);
+                        (replay.run(&sent.step), replay.sight = own).0
+                    });
+                    answers.max_by_key(is_right).expect("some privileges were in force")
+                }
+                _ => replay.run(&sent.step),
+            };
+            if !is_right(&expected) {
                 return Err(wrong(&difference(&expected, told)));
             }
         }
         Ok(replay.tables)
     }
 
+    /// The privileges and policies that a query may have gone by: any in force while it ran.
+    pub fn sights(&self, sent: &Sent, timeline: &Timeline, at: Position) -> Vec<Sight> {
+        let oldest = match sent.step {
+            // A repeat has its first try's answers, unless a policy has changed.
+            Step::Select(name, ..) if !self.is_first && name != CHARTS => self.began.access,
+            _ => self.oldest_access(sent),
+        };
+        let now = sent.told.as_ref().map_or(at, |told| at.max(told.1));
+        let states = timeline.span(oldest, now).iter();
+        let mut sights = Vec::from_iter(states.map(|(_, tables)| Sight::of(self.role, tables)));
+        sights.dedup();
+        // A snapshot cannot serve the lookups in a table that has been reshaped since.
+        if let Some(&since) = timeline.reshapings.range(at.next()..).next().filter(|&&it| it <= now)
+        {
+            let later = timeline.span(since, now).iter().map(|it| Some(it.0));
+            let moved = later
+                .flat_map(|lookups_at| sights.iter().map(move |&it| Sight { lookups_at, ..it }));
+            sights.extend(Vec::from_iter(moved));
+        }
+        sights
+    }
+
+    /// Whether it is a repeat that a policy may no longer show the first try's rows to.
+    pub fn may_lose_charts(&self, timeline: &Timeline, now: Position) -> bool {
+        !self.is_first
+            && self.role == Role::Clerk
+            && self.has(|step| matches!(step, Step::Select(CHARTS, ..)))
+            && timeline.has_moved_policy(self.began.commit, now)
+    }
+
+    /// No statement goes by older privileges than those of this position.
+    pub fn oldest_access(&self, Sent { step, known, .. }: &Sent) -> Position {
+        let is_local = matches!(step, Step::Select(_, _, When::AsOf(_) | When::AtLeast(_)));
+        if is_local { known.access } else { known.access.max(self.began.commit) }
+    }
+
     /// Whether an answer that it has been given would be otherwise if it ran at `at`.
     pub fn is_changed_at(&self, timeline: &Timeline, at: Position) -> bool {
-        let mut replay = Replay::new(timeline, at);
+        let mut replay = Replay::new(timeline, at, self.role);
         self.answered().any(|(Sent { step, .. }, told)| {
             let is_denied = self.denials(&replay.reads(step), timeline.at(at)).contains(&true);
             match told {
@@ -163,12 +211,16 @@ impl Transcript {
     /// What the text of each of its errors is made from, if it ran at `at`. The model knows only an
     /// error's code, but a transaction that runs again must get the whole error again.
     pub fn inputs_of_errors(&self, timeline: &Timeline, at: Position) -> Vec<ErrorInput> {
-        let (mut replay, mut inputs) = (Replay::new(timeline, at), Vec::new());
+        let (mut replay, mut inputs) = (Replay::new(timeline, at, self.role), Vec::new());
         for (sent, told) in self.answered() {
             if let Err(code) = told {
                 if code == "42501" {
                     let denials = self.denials(&replay.reads(&sent.step), timeline.at(at));
                     inputs.push(ErrorInput::Denials(denials));
+                }
+                if code == BAD_CAST {
+                    inputs.push(ErrorInput::Denials(self.denials(&[BASE], timeline.at(at))));
+                    inputs.push(ErrorInput::Rows(Some(replay.tables.with_id(BASE).clone().into())));
                 }
                 // The rows are its own, with cells that its earlier writes took from elsewhere.
                 let quoted = sent.quoted(code).into_iter().map(|name| replay.tables.get(name));
@@ -195,7 +247,7 @@ impl Transcript {
     pub fn cursor_at(&self, timeline: &Timeline, at: Position) -> Option<Answer> {
         let is_opened = |it: &Sent| matches!(it.step, Step::Declare { .. }) && it.told.is_some();
         let (place, mut replay) =
-            (self.sent.iter().position(is_opened)?, Replay::new(timeline, at));
+            (self.sent.iter().position(is_opened)?, Replay::new(timeline, at, self.role));
         self.sent[..=place].iter().for_each(|sent| _ = replay.run(&sent.step));
         Some(replay.run(&Step::Fetch(usize::MAX)))
     }
@@ -207,20 +259,22 @@ impl Transcript {
     /// A statement goes by privileges that were in force at some time while it ran.
     fn check_access(
         &self,
-        Sent { step, known, told, .. }: &Sent,
+        sent @ Sent { step, told, .. }: &Sent,
         reads: &[TableId],
         timeline: &Timeline,
         at: Position,
     ) -> Result<(), &'static str> {
         let allows = |tables: &Tables| !self.denials(reads, tables).contains(&true);
         let verdicts = |from, to| timeline.span(from, to).iter().map(|(_, tables)| allows(tables));
-        let is_local = matches!(step, Step::Select(_, _, When::AsOf(_) | When::AtLeast(_)));
-        let oldest = if is_local { known.access } else { known.access.max(self.began.commit) };
-        // A repeat's rows of the feed are withheld for the loss of any table.
-        let is_withheld = |now| {
-            !self.is_first
-                && matches!(step, Step::Select(_, Query::Feed(..), _))
-                && timeline.has_lacked_select(self.role, self.began.commit, now)
+        let oldest = self.oldest_access(sent);
+        // A repeat's rows of the feed are withheld for the loss of any table. So may be what a view
+        // gave, which can quote a row of its table.
+        let is_withheld = |now| match *step {
+            Step::Select(CHARTS, ..) => self.may_lose_charts(timeline, now),
+            Step::Select(_, Query::Feed(..) | Query::Through(_), _) => {
+                !self.is_first && timeline.has_lacked_select(self.role, self.began.commit, now)
+            }
+            _ => false,
         };
         match told {
             None if !matches!(step, Step::Select(_, _, When::AsOf(_)))
