@@ -6,6 +6,7 @@
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | W187 | A client that was told two forms loses its connection. The ledger that knows this starts again when it is full, and no fix of that was tried |
+| W243 | Unrelated changes no longer move a policy's lookups. Planning them by the snapshot's definitions was not tried |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
 | H43 | Designs were weighed, and none was built |
 | R136, R137 | They are the price of [never showing a definition that would change its meaning](../time-zones.md) |

@@ -32,7 +32,8 @@ def check() -> list[str]:
                 reader.execute(f"""SELECT a FROM (SELECT DISTINCT ON (a) a
                     FROM generate_series(1, 999975 + ({zero})) a, generate_series(1, 1) b
                     WHERE 1 / (b - b) < a) doubtful WHERE a < 0""")
-            except (psycopg.DataError, psycopg.errors.ProgramLimitExceeded):
+            except (psycopg.DataError, psycopg.errors.ProgramLimitExceeded) as error:
+                assert error.sqlstate != "54000" or "has tried" in str(error), error
                 return True
             return False
 

@@ -47,6 +47,7 @@ def check() -> list[str]:
                             f" FROM generate_series(1, 2) o WHERE {SPEND} > 0 OR o > 0"
                         )
                     except (psycopg.DataError, psycopg.errors.ProgramLimitExceeded) as error:
+                        assert error.sqlstate != "54000" or "has tried" in str(error), error
                         # Past the limit, her own "x1" may be quoted.
                         if "hidden" in str(error):
                             wrong.append(f"{view}, hidden patient {patient}: {error}")

@@ -33,7 +33,9 @@ def check() -> list[str]:
                 is_refusal = error.sqlstate == "54000" and (
                     error.diag.message_detail or ""
                 ).startswith("invalid input syntax for type integer")
-                if not (error.sqlstate == "22P02" or is_refusal):
+                if not (
+                    error.sqlstate == "22P02" or is_refusal and os.environ.get("CONTROL") != "1"
+                ):
                     wrong.append(f"{query} got {error.sqlstate}")
     return wrong
 
