@@ -86,3 +86,24 @@ Of the scripts that ran an old binary, it read the descriptions of the 12 delete
 | `older_peers.rs` | Deleted with its mechanism. `sick_disks.rs` has its first two cases with pledges, and `old_disks.rs` the third |
 | `network.rs` | As strict for version 3. But no test of that crate now expects the handshake's `TooOld`, which a node of 0.6.0 meets after the rise |
 | `advice/tests.rs`, `sim.rs`, `runner.py`, `sick.py`, the backup's tests | As strict |
+
+## Broken links, waiting batches, and the simulator's views
+
+A fourth tester, a model that wrote none of them, read these in their diffs. It ran only `tests/outside`.
+The simulator's wire protocol and its inputs of errors have their verdicts above.
+
+| Change | Verdict |
+|---|---|
+| `leader-without-projections.txt`, `cut_leader_gives_way` | As strict for the new rule. Each still allows no election while no follower reaches more, and keeps its bounds. `follower-reaches-more` has the reversed case |
+| `revocations.rs` | **A little looser.** Its 10 s now include the start of two nodes, so a wait that is short by that much passes. On a machine that takes 8 s to start them, so does one of 2 s. Also require most of 10 s from when the replica first leads |
+| `old_work_by_hidden_keys` | As strict. It needs the same names, and now that the printed query works |
+| `store_fill`, `store_scale` | Stricter, as above. Their new failures have never been run |
+| `witnesses.rs` | As strict, with two more questions. `AS OF TIME 'now'` passes no barrier, so it still shows only what committed by itself |
+| `sim.rs` | Stricter. Only seeds without SQL may miss a waiting batch, and three more endings are required |
+| `waiting.rs`, `test_gate.py` | Only additions. A batch that waits is given 60 s, so only the unit test in `linger.rs` holds it to 10 s |
+| `gap_covers_waiting_reads` | An addition. It also passes if no record was lost, as it would if its pattern for the rings matched no file. It should require a missing record |
+| `tests/faults/runner.py` | Stricter, and the gap above is closed: the cleaned position must rise after the first 2 s. If no projection answers then, it still counts from 0 |
+| `cleanup-ran` in `tests/outside` | Stricter in the same way, and it passed on a real run. A cleanup after the last fault still counts. `tamper.py` only sets the gauge to 0, so it would not notice the old rule's return |
+| The simulator's views, policies, zones and parts | As strict for the older statements, but that a change of policy now explains a `40001` as any change of schema does. There are 13 themes of work where there were 8, so a seed draws each older one less often |
+| The simulator's lookups of a policy | New, and **wider than the manual.** They may leave the snapshot once any table is reshaped or truncated. The manual allows that only for a table that is looked up |
+| `40003` for a dropped index, in the simulator | Looser by one narrow cause, with cases that must not count. Read before it landed |
