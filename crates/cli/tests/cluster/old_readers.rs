@@ -61,8 +61,15 @@ async fn the_records_of_the_last_release_rule_tables_out_beyond_the_horizon() {
     cluster.sql("proj1", "CREATE TABLE unrelated (id INT)").await;
     let now = column(&cluster, "SELECT position FROM daybook.applied").await.remove(0);
     cluster.sql("proj1", &format!("CALL daybook.advance_horizon({now})")).await;
-    // The fetcher used this table, and its columns of that day are no longer known.
-    assert_eq!(column(&cluster, ROLES).await, ["fetcher", "follower"]);
+    // The fetcher used this table, and its columns of that day are no longer known. Of the clerk's
+    // reads only the feed counts: it began at the origin, and the names of that time have expired.
+    assert_eq!(column(&cluster, ROLES).await, ["clerk", "fetcher", "follower"]);
+    let clerks = "SELECT statement FROM daybook.readers('rx', '2') WHERE role = 'clerk'";
+    let listed = column(&cluster, clerks).await;
+    assert!(
+        matches!(&listed[..], [it] if it.starts_with("SELECT * FROM daybook.changes(0")),
+        "{listed:?}"
+    );
 }
 
 #[tokio::test]

@@ -190,10 +190,18 @@ async fn a_read_is_listed_for_the_tables_that_it_used_wherever_the_horizon_is() 
         let said = say(&mut ann, sql).await.concat();
         assert_eq!(said.contains("error "), sql.ends_with("/ 0"), "{sql}: {said}");
     }
+    // This feed begins after every table was made, so it is never listed.
+    let recent = format!("SELECT * FROM daybook.changes({}, 'stock')", admin.position().unwrap());
+    ann.query("SET daybook.person = '99'").await.unwrap();
+    ann.query(&recent).await.unwrap();
     cluster.flush().await;
     for has_horizon in [false, true] {
         for (table, key) in [("patients", "'17'"), ("visits", "'17', '1'")] {
-            let expected = OF_STOCK.iter().enumerate().filter(|(_, it)| it.1.contains(&table));
+            // A feed from the origin may have shown an expired table that this one replaced.
+            let is_listed = |(sql, tables): &(&str, &[&str])| {
+                tables.contains(&table) || has_horizon && sql.contains("daybook.changes(0, ")
+            };
+            let expected = OF_STOCK.iter().enumerate().filter(|(_, it)| is_listed(it));
             let expected = String::from_iter(expected.map(|(person, _)| format!("| {person}")));
             let listed = persons(&mut admin, &format!("'{table}', {key}")).await;
             assert_eq!(listed, expected, "{table}, with a horizon: {has_horizon}");
