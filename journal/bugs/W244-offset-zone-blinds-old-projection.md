@@ -6,6 +6,10 @@
 
 **Cause.** `AT TIME ZONE` had been taught that name, with no wait for cluster version 8. 0.6.0 fails on it, and a policy that fails hides its row.
 
-**Fix.** It no longer reads that name. An offset is shown by its POSIX part, `'-05:30'`, which every release and PostgreSQL read alike. A gate on the version would have had to find the name in computed values too.
+**Fix.** It no longer reads that name. An offset is shown as the POSIX zone `'UTC-05:30'`, which every release and PostgreSQL read alike. A gate on the version would have had to find the name in computed values too.
+
+**What failed.** I first showed the bare `'-05:30'`. `make_timestamptz` refuses that, and the generated check of time zones caught it.
+
+**Cost.** As in 0.6.0, `AT TIME ZONE current_setting('TimeZone')` fails with `22023` in a session whose zone is a number. An older check is shown in that form.
 
 **Test.** `upgrades/offset_zone_blinds_old_projection`.

@@ -109,7 +109,7 @@ impl TimeZone {
 
     /// A name that gives the same rules after `AT TIME ZONE`. There, `CET` and its like are
     /// abbreviations, which have no summer time.
-    pub fn name_in_expression(&self) -> Option<&str> {
+    pub fn name_in_expression(&self) -> Option<String> {
         let name = match self.name() {
             "CET" | "MET" => "Europe/Brussels",
             "EET" => "Europe/Athens",
@@ -117,17 +117,18 @@ impl TimeZone {
             "EST" => "America/Panama",
             "MST" => "America/Phoenix",
             "HST" => "Pacific/Honolulu",
-            // Of an offset's name, such as `<+05:30>-05:30`, every release reads only the POSIX part.
-            name if Self::fixed_named(name).is_some() => name.split_once('>')?.1,
             name => name,
         };
+        // An expression cannot name an offset as `<+05:30>-05:30`, but it can as `UTC-05:30`.
+        let name =
+            name.split_once('>').map_or_else(|| name.to_owned(), |it| format!("UTC{}", it.1));
         let offsets = |zone: &Self| {
             let changes = zone.0.iter().flat_map(|it| it.rules.following(jiff::Timestamp::MIN));
             let changes = changes.take(COMPARED_CHANGES).map(|it| (it.timestamp(), it.offset()));
             (zone.offset_at(Timestamp(0)), Vec::from_iter(changes))
         };
         let is_same = |found: Self| found == *self || offsets(&found) == offsets(self);
-        Self::lookup(name).is_ok_and(is_same).then_some(name)
+        Self::lookup(&name).is_ok_and(is_same).then_some(name)
     }
 
     /// Whether its clocks have never changed, and never will.

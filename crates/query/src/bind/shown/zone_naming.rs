@@ -30,7 +30,7 @@ pub(super) struct NamedZone {
 impl NamedZone {
     /// `None` if `AT TIME ZONE` has no name for it.
     pub fn of(zone: &TimeZone) -> Option<Self> {
-        let sql = ast::Value::SingleQuotedString(zone.name_in_expression()?.to_owned());
+        let sql = ast::Value::SingleQuotedString(zone.name_in_expression()?);
         Some(Self { sql: sql.to_string(), has_one_offset: zone.has_one_offset() })
     }
 
