@@ -2,8 +2,8 @@
 
 Promise: the README: no wrong answer. The limits name only pooled clients.
 Steps: a column was widened from bigint to numeric. asyncpg with no cache prepares a count under `daybook.as_of_position`,
-resets that, runs the same text by `fetchval`, and then runs the statement that it holds, with 5.
-Expected: 1, or an error. Got: 0. CONTROL=1 leaves out the `fetchval`.
+resets that, prepares the same text again, and then runs the statement that it holds, with 5.
+Expected: 1, or an error. Got: 0. CONTROL=1 does not prepare it again.
 """
 
 import asyncio
@@ -25,7 +25,7 @@ async def work(c: Cluster) -> list[str]:
     assert await old.fetchval(5) == 1
     await db.execute("RESET daybook.as_of_position")
     if os.environ.get("CONTROL") != "1":
-        assert await db.fetchval(COUNT, 5) == 1
+        await db.prepare(COUNT)
     got = await outcome(old.fetchval(5))
     return [f"one row has 5, and the count is {got}"] * (got not in (1, "0A000", "08003"))
 
