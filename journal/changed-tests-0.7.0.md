@@ -107,3 +107,13 @@ The simulator's wire protocol and its inputs of errors have their verdicts above
 | The simulator's views, policies, zones and parts | As strict for the older statements, but that a change of policy now explains a `40001` as any change of schema does. There are 13 themes of work where there were 8, so a seed draws each older one less often |
 | The simulator's lookups of a policy | New, and **wider than the manual.** They may leave the snapshot once any table is reshaped or truncated. The manual allows that only for a table that is looked up |
 | `40003` for a dropped index, in the simulator | Looser by one narrow cause, with cases that must not count. Read before it landed |
+
+## After those reviews
+
+The model that merged the work made these changes. No other has read them.
+
+| Change | What it does |
+|---|---|
+| `spent_tries_count_hidden_rows`, `spent_tries_quote_hidden_row` and the control of `failed_keys_fail_soon` | They are narrowed as the review asks: only the `54000` for spent tries passes, and the control accepts none |
+| Two new tests of `readers()` beyond the horizon, in `session` and `cli` | Looser. A feed from position 0 is now expected as `possible`, for [this reason](bugs/W245-feed-of-reused-name-omitted.md). One also requires that a later feed is never listed |
+| `past_description_revives_stale` | It prepares the newer statement and no longer runs it, since that run ends the connection before the older one is reached |
