@@ -24,5 +24,6 @@ With no script that fails:
 - In [the first run past a billion entries](../large-runs.md), a projection sent its clients away for a second. Two locks that can cause that are mended, and others like them remain.
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
+- `mending_stalls_both_archives` passed twice and failed once on 0.7.0-dev, on a machine whose host took 15% of the time. Neither archive had reported a position after 45 s. It was not traced.
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
