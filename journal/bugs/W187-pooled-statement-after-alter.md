@@ -127,7 +127,19 @@ A client that really uses one text with two forms, by turns, is cut off each tim
 At first no description under `daybook.as_of_position` counted, so that the past could never end a connection. A tester, a model, then had an insert described under that setting and ran it at the present: 5 was saved as 0.00000, where 0.6.0 had ended the connection.
 Parameters now always count. So a client that uses one text at positions on both sides of a change of a parameter's type must connect again. Columns of the past still do not count.
 
-**Still open.** A ledger starts again at 128 KiB, which is about 1,000 texts. The history then stands in, but it knows neither another path nor a transaction's own `ALTER`. So a direct client can still save a wrong value: `many_texts_revive_stale`. No fix was tried.
+**A full ledger.** At first a ledger started again at 128 KiB, which is about 1,000 texts. The history then stood in, but it knows neither another path nor a transaction's own `ALTER`.
+So a direct client could still save a wrong value. Reading the code showed a second way: the restart also forgot that a text already had two forms. Another guard refused that case in the script.
+
+| Option | Verdict |
+|---|---|
+| Never forget, and hang up at a limit | It is simple, but it would cut off every script that writes its values into the text, again and again |
+| A Bloom filter of forgotten texts | Such a script fills it, and then every text is in doubt |
+| Forget only what can be worked out again | Chosen |
+
+When a text is first described, it is also planned under the present path and committed catalog. If that gives the same forms, the pair is its *origin*, and the entry may be dropped as long as the origin is kept.
+A text with no entry is planned under each dropped origin, of which there are at most 16. Every other entry stays, up to 1 MiB. Beyond that the ledger vouches for nothing, and the next binary use ends the connection.
+A client with many texts can now be cut off once for a text that it was never told, if an `ALTER` changed that text's forms after one of its origins. The extra plans were not timed.
+`many_texts_revive_stale` has six cases, and a test of the ledger requires that every text is kept or has a kept origin.
 
 **Tests.** `two_forms_end_connection`, `past_description_saves_wrong_value` and `past_description_revives_stale`.
 

@@ -4,12 +4,15 @@
 //! goes by, and the client may keep the older statement through any number of errors. Only the end
 //! of its connection takes that away. No value is looked at: most bytes are valid in both forms.
 
+use std::sync::Arc;
+
 use daybook_value::{Column, Result, SqlError, Type, binary};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mark::{Age, Mark};
-use super::shapes::{TextId, goes_by_marks, id_of, id_of_command};
+use super::shapes::{Shape, TextId, goes_by_marks, id_of, id_of_command};
 use crate::description::doubtful;
+use crate::plans::Source;
 use crate::statement::Action;
 use crate::{Argument, Session, Statement};
 
@@ -18,6 +21,9 @@ type Form = u64;
 
 /// Stands for more than one.
 const MIXED: Form = 0;
+
+const TOO_MANY_TEXTS: &str =
+    "This connection has had too many statements described for the server to tell.";
 
 /// What all descriptions of a text have said of each place.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -28,7 +34,7 @@ pub(super) struct Forms {
 
 impl Forms {
     /// A column's name is part of its form, since another column may have moved to its place.
-    fn of(parameters: &[Type], columns: &[Column]) -> Self {
+    pub fn of(parameters: &[Type], columns: &[Column]) -> Self {
         let form = |name: &str, ty| {
             xxh3_64_with_seed(name.as_bytes(), binary::form(ty).oid().into()).max(MIXED + 1)
         };
@@ -52,6 +58,19 @@ impl Forms {
         }
     }
 
+    /// `None` stands for shapes that cannot be found, so that every place is in doubt.
+    fn add_shapes(&mut self, shapes: Option<&[Shape]>) {
+        let Some(shapes) = shapes else {
+            self.parameters.fill(MIXED);
+            return self.columns.fill(MIXED);
+        };
+        shapes.iter().for_each(|it| self.add(&Self::of(&it.parameters, &it.columns)));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parameters.is_empty() && self.columns.is_empty()
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.parameters) + size_of_val(&*self.columns)
     }
@@ -70,7 +89,7 @@ impl Session {
         // parameters count. Its columns are the past's own, and end no connection.
         let columns = if self.settings().as_of.is_none() { columns } else { &[] };
         let mut told = Forms::of(parameters, columns);
-        let Some(text) = text_of(statement).filter(|_| told != Forms::default()) else {
+        let Some(text) = text_of(statement).filter(|_| !told.is_empty()) else {
             return Ok(());
         };
         let client = self.mark_for(statement)?.identify();
@@ -80,14 +99,37 @@ impl Session {
             self.add_forms_since(&mut told, statement, mark).await?;
         }
         let known = self.read_entry(text, |entry| entry.forms.clone()).unwrap_or_default();
+        let source = match &statement.0.action {
+            Action::Planned(source) if known.is_empty() => Some(source),
+            _ => None,
+        };
+        if let Some(source) = source {
+            let dropped = self.ledger().map(|ledger| ledger.lock().dropped_origins.clone());
+            for origin in dropped.unwrap_or_default() {
+                told.add_shapes(self.shapes_at(source, origin).await?.as_deref());
+            }
+        }
         told.add(&known);
         if told != known {
+            let origin = match source {
+                Some(source) => self.origin_of(source, &told).await?,
+                None => None,
+            };
             self.change_entry((client, text), |entry, tellings| {
-                (entry.forms, *tellings) = (told, tellings.saturating_add(1));
+                (entry.forms, entry.origin) = (told, origin);
+                *tellings = tellings.saturating_add(1);
             });
             self.mark_for(statement)?.count_telling();
         }
         Ok(())
+    }
+
+    /// The present path and catalog, if planning the text under them gives just these forms.
+    async fn origin_of(&self, source: &Arc<Source>, forms: &Forms) -> Result<Option<Age>> {
+        let now = self.present_age()?;
+        let shapes = self.shapes_at(source, now).await?;
+        let gives_them = |it: &Shape| Forms::of(&it.parameters, &it.columns) == *forms;
+        Ok(matches!(shapes.as_deref(), Some([only]) if gives_them(only)).then_some(now))
     }
 
     /// For a client that has been told things which this projection does not know: by another
@@ -104,14 +146,7 @@ impl Session {
         if mark.is_backdated {
             return Ok(());
         }
-        match self.shapes_from(source, age).await? {
-            Some(shapes) => {
-                shapes.iter().for_each(|it| forms.add(&Forms::of(&it.parameters, &it.columns)));
-            }
-            None => {
-                [&mut forms.parameters, &mut forms.columns].iter_mut().for_each(|it| it.fill(MIXED))
-            }
-        }
+        forms.add_shapes(self.shapes_from(source, age).await?.as_deref());
         Ok(())
     }
 
@@ -132,6 +167,13 @@ impl Session {
             matches!(arguments.get(place), Some(Argument::Binary(_)))
                 && statement.declared_type(place) == Type::Unknown
         };
+        if self.ledger().is_some_and(|ledger| ledger.lock().has_overflowed) {
+            let doubt = doubtful("").with_detail(TOO_MANY_TEXTS);
+            return match (0..arguments.len()).any(is_undeclared_binary) {
+                true => Err(doubt),
+                false => Ok((0..u16::MAX.into()).any(is_binary_column).then_some(doubt)),
+            };
+        }
         let first_mixed = |forms: &[Form], is_used: &dyn Fn(usize) -> bool| {
             (0..forms.len()).find(|&place| forms[place] == MIXED && is_used(place))
         };

@@ -18,7 +18,7 @@ const PREFIX: &str = ", told-";
 const UNCOUNTED: u16 = u16::MAX >> 2;
 
 /// A description was made under one path, with the schema of this position or a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Age {
     pub since: Position,
     /// A hash of the path in effect. 0 if that is not known.

@@ -212,6 +212,25 @@ impl Session {
         Ok(Age { since, path: self.path_id(&today) })
     }
 
+    pub(super) fn present_age(&self) -> Result<Age> {
+        let today = self.shared().local_catalog()?;
+        Ok(Age { since: today.version(), path: self.path_id(&today) })
+    }
+
+    /// A text's shape under just the path and the catalog of an age, unless it did not fit them.
+    pub(super) async fn shapes_at(&self, source: &Arc<Source>, age: Age) -> Result<Shapes> {
+        let (catalogs, latest) =
+            (&self.shared().catalogs, self.shared().projection.view().latest());
+        let path = self.shared().descriptions.paths.get(&age.path);
+        let Some(path) = path.filter(|_| age.since <= latest.position()) else { return Ok(None) };
+        let then = latest.view().at(age.since.max(latest.horizon()))?;
+        if then.position() > age.since && catalogs.of(&then)?.version() > age.since {
+            return Ok(None);
+        }
+        let planned = Box::pin(self.plan_under(source, path, catalogs.definitions(&then)?)).await;
+        Ok(Some(unless_final(planned)?.iter().map(|it| Shape::of(it)).collect()))
+    }
+
     fn path_id(&self, today: &Catalog) -> u64 {
         let path = self.path(today, today);
         let (id, paths) = (xxh3_64(path.to_string().as_bytes()), &self.shared().descriptions.paths);
