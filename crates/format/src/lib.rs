@@ -39,5 +39,5 @@ pub use position::Position;
 pub use proposal::{Proposal, Reads, Refusal, SpeculativeRead};
 pub use proposals::{Proposals, ProposalsBuilder, Proposed, RebaseAt, WriteAt};
 pub use rebase::{Rebase, Step};
-pub use time::{Now, Time, Timestamp};
+pub use time::{Now, QueueTimer, Time, Timestamp};
 pub use version::ClusterVersion;

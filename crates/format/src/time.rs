@@ -45,3 +45,34 @@ pub struct Now {
     pub time: Time,
     pub wall: Timestamp,
 }
+
+/// Times a queue by its length alone, so that its members need carry no time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QueueTimer {
+    length: u32,
+    since: Time,
+}
+
+impl QueueTimer {
+    /// Call it when the length may have changed. Returns what the members have waited since the
+    /// last call, added together.
+    pub fn note(&mut self, now: Time, length: u64) -> Duration {
+        let waited = now.since(self.since).saturating_mul(self.length);
+        *self = Self { length: length.try_into().unwrap_or(u32::MAX), since: now.max(self.since) };
+        waited
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_s_lengths_give_the_sum_of_its_members_waits() {
+        // One waits from 100 to 400, and two from 150 to 500. A thread that is late tells of 140.
+        let lengths = [(100, 1), (150, 3), (140, 3), (400, 2), (500, 0), (900, 0)];
+        let mut timer = QueueTimer::default();
+        let waits = lengths.map(|(now, length)| timer.note(Time(now), length));
+        assert_eq!(waits.iter().sum::<Duration>(), Duration::from_micros(300 + 2 * 350));
+    }
+}

@@ -180,4 +180,8 @@ pub struct Counters {
     pub segments_sealed: u64,
     pub segments_repaired: u64,
     pub scrub_passes: u64,
+    /// What entries have waited, added together, while it led: for their batch to leave, and then
+    /// for it to commit.
+    pub in_draft: Duration,
+    pub replicating: Duration,
 }

@@ -1,5 +1,6 @@
 //! `/metrics`, in Prometheus's text format.
 
+mod hops;
 mod witnesses;
 
 use std::fmt::{Display, Write};
@@ -46,7 +47,9 @@ pub(crate) fn render(node: &Node) -> String {
     any_node(&mut page, node);
     match &node.role {
         Role::Log(handle) => {
-            log(&mut page, &handle.status());
+            let status = handle.status();
+            log(&mut page, &status);
+            hops::of_replica(&mut page, status.counters, handle.write_times());
             page.flag("log_keeps_marker", handle.keeps_marker(), "Whether its marker is in place.");
             tree(&mut page, handle.tree.status());
             page.flag(
@@ -63,6 +66,7 @@ pub(crate) fn render(node: &Node) -> String {
         }
         Role::Projection(handle) => {
             projection(&mut page, handle);
+            hops::of_projection(&mut page, handle.projection.status().proposal_times);
             store(&mut page, handle);
             let cache = handle.cache.as_ref().map(|it| it.report(handle.projection.store()));
             page.flag(

@@ -388,6 +388,7 @@ impl Projection {
             leader: desk.leader(),
             pending_writes: desk.pending_writes(),
             conflicts: desk.conflicts,
+            proposal_times: desk.proposal_times(),
             rebuild,
             lack_of_room,
         }

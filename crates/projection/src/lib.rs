@@ -35,4 +35,4 @@ pub use driver::{Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
 pub use message::{Effect, PeerMessage, PeerStatus, Strain, Wanted};
 pub use peers::PeerInput;
-pub use status::{LackOfRoom, RebuildProgress, State, Status};
+pub use status::{LackOfRoom, ProposalTimes, RebuildProgress, State, Status};

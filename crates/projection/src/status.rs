@@ -41,9 +41,19 @@ pub struct Status {
     pub pending_writes: usize,
     /// Proposals that the leader has refused for a conflict.
     pub conflicts: u64,
+    pub proposal_times: ProposalTimes,
     pub rebuild: Option<RebuildProgress>,
     /// Set while its last copy of a peer would not fit on its disk.
     pub lack_of_room: Option<LackOfRoom>,
+}
+
+/// Totals since this process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProposalTimes {
+    pub proposals: u64,
+    /// What they have waited, added together: to be sent, and then for their verdicts.
+    pub queued: Duration,
+    pub sent: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

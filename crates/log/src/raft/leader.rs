@@ -6,7 +6,7 @@ use std::time::Duration;
 use daybook_format::poll::{Footprint, LeaderReport, MAX_FOOTPRINTS};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, ToLog};
-use daybook_format::{Body, Incarnation, Kind, LogId, Position, Time, Tip};
+use daybook_format::{Body, Incarnation, Kind, LogId, Position, QueueTimer, Time, Tip};
 
 use super::election::Voter;
 use super::handover::Handover;
@@ -50,6 +50,8 @@ pub struct Leader {
     is_round_sent: bool,
     heartbeat_at: Time,
     closed_at: Time,
+    in_draft: QueueTimer,
+    replicating: QueueTimer,
     followers: Vec<Progress>,
     asks: VecDeque<Ask>,
     appender: Appender,
@@ -93,6 +95,8 @@ impl Leader {
             is_round_sent: false,
             heartbeat_at: now,
             closed_at: Time::default(),
+            in_draft: QueueTimer::default(),
+            replicating: QueueTimer::default(),
             followers: core.config.peers().map(|id| Progress::new(core, id, follow(id))).collect(),
             asks: VecDeque::new(),
             appender: Appender::new(core),
@@ -255,6 +259,7 @@ impl Leader {
         self.advance_commit(core);
         self.learn_inherited_commit(core);
         self.close_batch_if_due(core);
+        self.time_entries(core);
         core.confirm_if_ready(core.held());
         self.sequencer.announce_commits(core);
         self.answer_asks(core);
@@ -305,6 +310,14 @@ impl Leader {
             tail.close();
             self.closed_at = core.now.time;
         }
+    }
+
+    fn time_entries(&mut self, core: &mut Core) {
+        let (now, storage) = (core.now.time, &mut core.storage);
+        let (commit, last) = (storage.commit(), storage.last().position);
+        let closed = storage.tail.closed().max(commit);
+        storage.counters.in_draft += self.in_draft.note(now, last.since(closed));
+        storage.counters.replicating += self.replicating.note(now, closed.since(commit));
     }
 
     /// Commits the highest position that a quorum has synced, if it is of this term. An older entry

@@ -101,7 +101,7 @@ impl Job {
     /// Entries' times are rounded up. Without the rest, a client could hear that its write had
     /// committed, read its own clock, and not find the write `AS OF` that time. A clock that is
     /// further behind than rounding explains is not waited for.
-    pub fn run_and_rest(self, clock: impl Fn() -> Timestamp, rest: fn(Duration)) -> Done {
+    pub fn run_and_rest(self, clock: impl Fn() -> Timestamp, rest: impl FnOnce(Duration)) -> Done {
         let time = if let Work::Write(job) = &*self.0 { job.time } else { None };
         let done = self.run();
         if let Some(early @ 1..Timestamp::MILLISECOND) =

@@ -12,6 +12,7 @@ use daybook_log::{ClientId, Effect, Input};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::block_in_place;
 
+use super::jobs::WriteTimes;
 use super::orderer::Orderer;
 use super::witness::WitnessHandle;
 
@@ -39,14 +40,16 @@ pub(super) struct Inbox {
     pub has_time: AtomicBool,
     /// The size of the long messages being decoded. Until they are, the core hears nobody.
     pub decoding_bytes: AtomicUsize,
+    pub write_times: Mutex<WriteTimes>,
     pub orderer: OnceLock<Mutex<Orderer>>,
     pub thread: OnceLock<Thread>,
 }
 
 impl Inbox {
     pub fn new(witness: WitnessHandle) -> Self {
-        let (waiting, emptied, has_time, decoding_bytes, orderer, thread) = Default::default();
-        Self { witness, waiting, emptied, has_time, decoding_bytes, orderer, thread }
+        let (waiting, emptied, has_time, decoding_bytes, write_times, orderer, thread) =
+            Default::default();
+        Self { witness, waiting, emptied, has_time, decoding_bytes, write_times, orderer, thread }
     }
 
     /// Leaves it for the core's own thread.

@@ -8,6 +8,7 @@
 //! while it has the time, the thread that has an input takes it through every stage itself.
 
 mod inbox;
+mod jobs;
 mod orderer;
 mod sender;
 mod witness;
@@ -33,6 +34,7 @@ use crate::report::{LogReport, NodeState, RoleReport};
 use crate::trimming::{Trimming, WithFloor};
 use crate::{NodeError, clock};
 use inbox::{Arrival, Inbox};
+pub(crate) use jobs::WriteTimes;
 use orderer::Orderer;
 pub(crate) use witness::RingFigures;
 use witness::WitnessHandle;
@@ -104,6 +106,10 @@ impl LogHandle {
 
     pub fn keeps_marker(&self) -> bool {
         self.marker.as_ref().is_some_and(KeptMarker::is_in_place)
+    }
+
+    pub fn write_times(&self) -> WriteTimes {
+        *self.inbox.write_times.lock()
     }
 
     pub fn ring_figures(&self) -> RingFigures {

@@ -1,8 +1,8 @@
 //! Stepping the core, and handing out what it asks for.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,10 +10,11 @@ use daybook_cluster::Network;
 use daybook_format::protocol::{Answer, FromLog, ToLog};
 use daybook_format::{Position, ProjectionId};
 use daybook_lock::Mutex;
-use daybook_log::{ClientId, Effect, Input, Job, Lane, LogError, Replica, Role, Status, TICK};
+use daybook_log::{ClientId, Effect, Input, LogError, Replica, Role, Status, TICK};
 use tokio::sync::oneshot;
 
 use super::inbox::{Arrival, Inbox};
+use super::jobs::Jobs;
 use super::sender::{Letter, Sender};
 use crate::clock;
 use crate::process::{Priority, spawn_worker};
@@ -22,9 +23,6 @@ use crate::trimming::Trimming;
 
 /// Projections are clients under their own numbers, which are all below this.
 const OPERATOR: ClientId = ClientId(1 << 32);
-const READ_THREADS: usize = 4;
-/// They mostly wait for an archive's answer.
-const RECALL_THREADS: usize = 32;
 /// Once its steps take this much of a tick, they are left to the core's own thread.
 const BUSY: Duration = Duration::from_millis(2);
 /// So is a step whose inputs are this long together.
@@ -36,10 +34,7 @@ pub(super) struct Orderer {
     sender: Sender,
     prover: Prover,
     trimming: Arc<Trimming>,
-    writes: mpsc::Sender<Job>,
-    reads: mpsc::Sender<Job>,
-    chores: mpsc::Sender<Job>,
-    recalls: mpsc::Sender<Job>,
+    jobs: Jobs,
     queries: BTreeMap<u64, oneshot::Sender<Answer>>,
     commit_asks: BTreeMap<u64, oneshot::Sender<Position>>,
     last_ask: u64,
@@ -73,10 +68,7 @@ impl Orderer {
             sender: Sender::start(network),
             prover,
             trimming,
-            writes: workers("write", 1, Priority::Normal, inbox, Inbox::deliver),
-            reads: workers("read", READ_THREADS, Priority::Normal, inbox, Inbox::leave),
-            chores: workers("seal", 1, Priority::Background, inbox, Inbox::leave),
-            recalls: workers("recall", RECALL_THREADS, Priority::Normal, inbox, Inbox::leave),
+            jobs: Jobs::start(inbox),
             queries: BTreeMap::new(),
             commit_asks: BTreeMap::new(),
             last_ask: 0,
@@ -194,15 +186,7 @@ impl Orderer {
                 let to = ProjectionId(to.0.try_into().expect("only projections are other clients"));
                 self.sender.send(Letter::Projection(to, message));
             }
-            Effect::Run(job) => {
-                let workers = match job.lane() {
-                    Lane::Write => &self.writes,
-                    Lane::Read => &self.reads,
-                    Lane::Background => &self.chores,
-                    Lane::Archive => &self.recalls,
-                };
-                workers.send(job).expect("workers run until the process ends");
-            }
+            Effect::Run(job) => self.jobs.hand_out(job),
         }
     }
 
@@ -253,29 +237,4 @@ fn run(inbox: &Inbox) {
         drop(orderer);
         thread::park_timeout(tick.saturating_duration_since(Instant::now()));
     }
-}
-
-/// Starts threads that run jobs and `give` the results to the core.
-fn workers(
-    name: &str,
-    threads: usize,
-    priority: Priority,
-    inbox: &Arc<Inbox>,
-    give: fn(&Inbox, Arrival),
-) -> mpsc::Sender<Job> {
-    let (jobs, queue) = mpsc::channel::<Job>();
-    let queue = Arc::new(Mutex::new(queue));
-    for _ in 0..threads {
-        let (queue, inbox) = (queue.clone(), inbox.clone());
-        spawn_worker(name, priority, move || {
-            for job in std::iter::from_fn(|| queue.lock().recv().ok()) {
-                if job.lane() == daybook_log::Lane::Write {
-                    inbox.witness.note_log_write();
-                }
-                let done = job.run_and_rest(|| clock::now().wall, std::thread::sleep);
-                give(&inbox, Arrival::Input(Input::Done(done)));
-            }
-        });
-    }
-    jobs
 }

@@ -47,6 +47,7 @@ pub(crate) struct RingFigures {
     pub held_bytes: usize,
     pub syncs: u64,
     pub syncing: Duration,
+    pub riding: Duration,
 }
 
 impl WitnessHandle {
@@ -143,8 +144,11 @@ impl Shared {
     }
 
     fn next_job(&self) -> Option<Job> {
+        let began = Instant::now();
         self.ride.wait();
-        self.witness.lock().as_mut()?.next_job()
+        let job = self.witness.lock().as_mut()?.next_job()?;
+        self.figures.lock().riding += began.elapsed();
+        Some(job)
     }
 
     fn send(&self, replies: impl IntoIterator<Item = (ProjectionId, FromWitness)>) {

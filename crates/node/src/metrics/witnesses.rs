@@ -12,6 +12,7 @@ pub(super) fn of_replica(page: &mut Page, ring: RingFigures) {
     page.add("witness_held_bytes", ring.held_bytes, "Records that it holds until they commit. It takes no more past 2 MiB.");
     page.add("witness_syncs_total", ring.syncs, "Syncs of its ring.");
     page.add("witness_sync_seconds_total", ring.syncing.as_secs_f64(), "The time that those took.");
+    page.add("witness_delay_seconds_total", ring.riding.as_secs_f64(), "What it waited to sync together with the log, where the replicas share a disk.");
 }
 
 #[rustfmt::skip]

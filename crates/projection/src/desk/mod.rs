@@ -23,7 +23,7 @@ use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
 use daybook_format::{Header, Kind, LogId, Position, Refusal, Time, Timestamp, Tip};
 use daybook_store::View;
 
-use crate::{Config, Effect, Failure, State};
+use crate::{Config, Effect, Failure, ProposalTimes, State};
 use backpressure::Backpressure;
 pub(crate) use commit_points::CommitPoint;
 use commit_points::{Ask, CommitPoints};
@@ -137,6 +137,10 @@ impl Desk {
         self.link.pending()
     }
 
+    pub fn proposal_times(&self) -> ProposalTimes {
+        self.link.times
+    }
+
     pub fn staleness(&self, now: Time) -> Option<Duration> {
         self.commit_points.complete_at().map(|time| now.since(time))
     }
@@ -181,7 +185,9 @@ impl Desk {
         self.next_number
     }
 
-    pub fn has_proposals_due(&self, now: Time) -> bool {
+    /// Call it after each new proposal.
+    pub fn has_proposals_due(&mut self, now: Time) -> bool {
+        self.link.time_proposals(now);
         self.link.is_due(now)
     }
 
@@ -272,6 +278,7 @@ impl Desk {
                 effects.push(Effect::ToLog(leader, ToLog::Behind { link }));
             }
         }
+        self.link.time_proposals(now);
         let applied = self.view.tip().position;
         let owes_poll = std::mem::take(&mut self.owes_poll);
         let poll = match self.vigil.take_poll(|| self.round_trip.usual()) || owes_poll {

@@ -17,11 +17,13 @@ use std::time::Duration;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::ToLog;
 use daybook_format::queue::News;
-use daybook_format::{Header, Kind, LinkName, Position, Proposal, Refusal, Term, Time, Timestamp};
+use daybook_format::{
+    Header, Kind, LinkName, Position, Proposal, QueueTimer, Refusal, Term, Time, Timestamp,
+};
 
 use super::round_trip::RoundTrip;
 use super::waiter::{Reply, Waiter};
-use crate::{Ack, Config};
+use crate::{Ack, Config, ProposalTimes};
 use ahead::{Ahead, Long};
 use batching::Batching;
 pub(crate) use places::Places;
@@ -69,6 +71,9 @@ pub(crate) struct Link {
     on_apply: BTreeSet<u64>,
     places: Places,
     batching: Batching,
+    pub times: ProposalTimes,
+    queued_timer: QueueTimer,
+    sent_timer: QueueTimer,
 }
 
 impl Link {
@@ -89,11 +94,20 @@ impl Link {
             on_apply: BTreeSet::new(),
             places: Places::default(),
             batching: Batching::default(),
+            times: ProposalTimes::default(),
+            queued_timer: QueueTimer::default(),
+            sent_timer: QueueTimer::default(),
         }
     }
 
     pub fn pending(&self) -> usize {
         self.ahead.len() + self.queued.len() + self.sent.len()
+    }
+
+    pub fn time_proposals(&mut self, now: Time) {
+        let queued = self.ahead.len() + self.queued.len();
+        self.times.queued += self.queued_timer.note(now, queued as u64);
+        self.times.sent += self.sent_timer.note(now, self.sent.len() as u64);
     }
 
     fn number(&mut self) -> u64 {
@@ -109,6 +123,7 @@ impl Link {
     pub fn propose(&mut self, mut proposal: Proposal, ack: Ack, deadline: Time) -> Reply<Verdict> {
         let (waiter, reply) = Waiter::until(deadline);
         proposal.sequence = self.number();
+        self.times.proposals += 1;
         // The members of a group must be judged in the order in which they ran.
         let keeps_order = ack == Ack::Urgently || !proposal.reads.speculative.is_empty();
         if proposal.body.len() >= self.long_bytes && !keeps_order {
