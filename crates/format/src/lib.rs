@@ -9,6 +9,7 @@ mod batch;
 mod chain;
 pub mod codec;
 mod entry;
+pub mod excuse;
 pub mod key;
 mod names;
 pub mod packable;
