@@ -141,6 +141,15 @@ pub enum BackupError {
     OtherClusterKey(PathBuf),
 
     #[error(
+        "{0} opens no password of position {1}, so nobody could log in. It is not this backup's, or \
+         that position is from before a restore with --new-keys. Add --new-keys"
+    )]
+    ClusterKeyOfOtherTime(PathBuf, Position),
+
+    #[error("cannot read the restored roles: {0}")]
+    Roles(Box<dyn std::error::Error + Send + Sync>),
+
+    #[error(
         "the backup is of cluster {backup}, and the cluster.toml in --keys is of {config}. It may \
          lack the keys that the backup's receipts verify by. Give that of {backup}, or if it is \
          lost, add --accept-other-config"

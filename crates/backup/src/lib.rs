@@ -14,6 +14,7 @@ mod restorable;
 mod restore;
 mod rotation;
 mod saved;
+mod secrets;
 mod snapshot;
 mod trimmed;
 mod trimming;

@@ -10,18 +10,17 @@ use std::time::Instant;
 use daybook_archive::snapshot::{Found, Namings};
 use daybook_archive::tail::Watch;
 use daybook_archive::{Archive, ArchiveError, Damage, Part, Place};
-use daybook_catalog::{ClusterKey, is_key_of_genesis, is_password_of_genesis};
 use daybook_cluster::{Ancestor, Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Entry, Header, Position, Time, Timestamp, Tip};
+use daybook_format::{ClusterId, Header, Position, Time, Timestamp, Tip};
 use daybook_log::{Genesis, LogBuilder, Sizes};
 use daybook_node::HeldHome;
 use daybook_proof::PublicKeys;
 use daybook_store::{Loader, Options};
 
 use crate::live::checkpoint_keys;
-use crate::{BackupError, copy, operators_keys, snapshot};
+use crate::{BackupError, copy, operators_keys, secrets, snapshot};
 
 /// A backup, the keys that go with it and a position in it.
 pub struct Restore {
@@ -31,6 +30,8 @@ pub struct Restore {
     keys: PublicKeys,
     position: Position,
     has_first_password: bool,
+    /// Whether the new cluster gets none of the old one's secrets.
+    has_new_keys: bool,
     /// Whether to make the store from the entries alone, and trust no snapshot.
     pub replays: bool,
     /// Whether the log replicas leave the entries from before the snapshot in the archive.
@@ -63,6 +64,7 @@ impl Restore {
         place: Place,
         old_home: Home,
         position: Option<Position>,
+        has_new_keys: bool,
     ) -> Result<Self, BackupError> {
         if !old_home.config_path().exists() {
             return Err(BackupError::NoKeys(old_home.config_path().into()));
@@ -88,7 +90,9 @@ impl Restore {
         };
         archive.check_unopened(Position::ORIGIN.next(), Some(&keys))?;
         let first = archive.load(Position::ORIGIN)?;
-        let has_first_password = check_secrets(&first, &old_home)?;
+        let has_first_password = has_new_keys
+            || !old.former_checkpoint_keys.is_empty()
+            || secrets::check_first(&first, &old_home)?;
         Ok(Self {
             archive,
             old_home,
@@ -96,6 +100,7 @@ impl Restore {
             keys,
             position,
             has_first_password,
+            has_new_keys,
             replays: false,
             leaves_log: false,
             keeps_authority: false,
@@ -116,6 +121,11 @@ impl Restore {
 
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Whether the old projections had a certificate for clients, which the new ones do not get.
+    pub fn had_clients_certificate(&self) -> bool {
+        self.old.clients.is_some()
     }
 
     pub fn old_settings(&self) -> Settings {
@@ -139,12 +149,10 @@ impl Restore {
         };
         let logs: Vec<_> = folders(true).collect();
         let stores: Vec<_> = folders(false).take(replayed.max(1)).collect();
-        let reason = &format!("restored from cluster {from} at position {}", self.position);
-        let body = daybook_catalog::genesis_after(self.position, reason);
 
         let (mut start, mut doubts, namings) = (None, Vec::new(), Namings::of(&self.archive));
         let write = |mut disks: Vec<Arc<dyn Disk>>, genesis: Genesis<'_>| {
-            let (log, genesis) = (disks.swap_remove(0), Genesis { body: &body, ..genesis });
+            let log = disks.swap_remove(0);
             let store = RealDisk::new(&stores[0]);
             let store: Arc<dyn Disk> =
                 Arc::new(store.map_err(ArchiveError::failed("open", stores[0].display()))?);
@@ -152,10 +160,21 @@ impl Restore {
                 start =
                     snapshot::install_newest(&self.archive, self.position, &store, &mut doubts)?;
             }
-            (floor, tip) = self.make(log, genesis, (store, start), &namings, progress)?;
+            (floor, tip) = {
+                let mut builder = LogBuilder::new(log, Sizes::default())?;
+                let stored = (store.clone(), start);
+                let made = self.make(&mut builder, genesis.cluster, stored, &namings, progress)?;
+                let body = &self.genesis_body(store, &held.home)?;
+                builder.finish(Genesis { body, ..genesis })?;
+                made
+            };
             Ok::<_, BackupError>(copy::spread(&[&logs, &stores])?)
         };
-        let old = Ancestor { home: &self.old_home, keeps_authority: self.keeps_authority };
+        let old = Ancestor {
+            home: &self.old_home,
+            keeps_authority: self.keeps_authority,
+            keeps_secrets: !self.has_new_keys,
+        };
         let config = daybook_node::found(held, layout, settings, Some(old), write)?;
         if doubts.is_empty() && !self.replays {
             doubts.extend(namings.check(start.map(|it| it.named)).err().map(|it| it.to_string()));
@@ -164,19 +183,31 @@ impl Restore {
         Ok(Restored { config, from, tip, decayed: self.archive.decayed(), snapshot, floor, doubts })
     }
 
-    /// Makes one replica's log and one projection's store, which has `start` already. Returns the
+    /// `store` has every old entry, and `home` the new cluster's keys.
+    fn genesis_body(&self, store: Arc<dyn Disk>, home: &Home) -> Result<Vec<u8>, BackupError> {
+        let (from, last) = (self.archive.cluster(), self.position);
+        let reason = format!("restored from cluster {from} at position {last}");
+        if self.has_new_keys {
+            return secrets::genesis_with_new(store, home, &format!("{reason}, with new keys"));
+        }
+        if !self.old.former_checkpoint_keys.is_empty() {
+            secrets::check_last(store, &self.old_home)?;
+        }
+        Ok(daybook_catalog::genesis_after(last, &reason, &[]))
+    }
+
+    /// Makes one replica's log, but for its genesis, and one projection's store, which has `start` already. Returns the
     /// log's floor, and the last old entry's tip.
     fn make(
         &self,
-        log: Arc<dyn Disk>,
-        genesis: Genesis<'_>,
+        builder: &mut LogBuilder,
+        cluster: ClusterId,
         (store, start): (Arc<dyn Disk>, Option<Found>),
         namings: &Namings,
         mut progress: impl FnMut(Position),
     ) -> Result<(Position, Tip), BackupError> {
         let loaded = start.map_or(Position::ORIGIN, |it| it.named.tip.position);
         let loader = Loader::new(store, Options::default())?;
-        let mut builder = LogBuilder::new(log, Sizes::default())?;
         let (mut tip, started) = (Tip::ORIGIN, Instant::now());
         if self.leaves_log
             && let Some(part) = self.archive.skip_to(loaded, &self.keys)?
@@ -184,12 +215,9 @@ impl Restore {
             tip = part.header.after;
             // Every log replica has this key, even one that joins later.
             let holders = self.old_home.secret(Peer::Operator, KeyFile::Checkpoint)?.public_key();
-            let note = Watch::note_of_heir(
-                genesis.cluster,
-                tip.position,
-                self.archive.settings_for(holders.0)?,
-            );
-            builder.start_at(genesis.cluster, (tip, &header_at(&part, tip.position)), note)?;
+            let note =
+                Watch::note_of_heir(cluster, tip.position, self.archive.settings_for(holders.0)?);
+            builder.start_at(cluster, (tip, &header_at(&part, tip.position)), note)?;
         }
         let floor = tip.position;
         let prepare = |parts: &[Arc<Part>]| {
@@ -221,7 +249,6 @@ impl Restore {
         if let Some(time) = self.time_of_next() {
             builder.date_genesis(time);
         }
-        builder.finish(genesis)?;
         Ok((floor, tip))
     }
 
@@ -247,17 +274,4 @@ fn header_at(part: &Part, position: Position) -> Header {
     let stretch = part.read(position.previous(), position);
     let header = stretch.entries.entries().flatten().flat_map(Header::decode).next();
     header.expect("a part's entries have been decoded").0
-}
-
-/// Refuses another `cluster.key`. Returns whether `admin.password` is the first entry's.
-fn check_secrets(first: &Part, home: &Home) -> Result<bool, BackupError> {
-    let key = ClusterKey::new(home.secret(Peer::Operator, KeyFile::Cluster)?.expose());
-    let stretch = first.read(Position::ORIGIN, Position::ORIGIN.next());
-    let genesis = stretch.entries.entries().next().and_then(|it| it.and_then(Entry::decode).ok());
-    let body = genesis.expect("a part's entries have been decoded").body;
-    let password = home.key_text(Peer::Operator, KeyFile::AdminPassword)?;
-    match is_key_of_genesis(&key, &body) {
-        true => Ok(is_password_of_genesis(password.trim_end(), &key, &body)),
-        false => Err(BackupError::OtherClusterKey(home.key_path(Peer::Operator, KeyFile::Cluster))),
-    }
 }

@@ -78,7 +78,7 @@ impl Archiving {
         }
         for url in &settings.places {
             let place = Place::open(Path::new(url))?;
-            match Restore::prepare(place, copy.clone(), None) {
+            match Restore::prepare(place, copy.clone(), None, false) {
                 Err(BackupError::Archive(cause)) => Err(BackupError::NotWhole(url.clone(), cause))?,
                 prepared => prepared.map_err(unfit)?,
             };

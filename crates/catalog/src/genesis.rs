@@ -41,11 +41,13 @@ pub fn is_password_of_genesis(password: &str, key: &ClusterKey, first: &Body<'_>
     roles.all(|role| role.verifier(key).is_some_and(|it| it.fits(password)))
 }
 
-/// The body for a cluster whose earlier entries, up to `last`, come from a backup. Its one key
+/// The body for a cluster whose earlier entries, up to `last`, come from a backup. Its own key
 /// pauses retention: the restore may have undone a hold, or be for the very history that is due.
-pub fn genesis_after(last: Position, reason: &str) -> Vec<u8> {
+pub fn genesis_after(last: Position, reason: &str, others: &[Write<'_>]) -> Vec<u8> {
     let key = key::restore_after(last);
     let (pause, mut body) = (Write { op: Op::Insert, key: &key, value: &[] }, Vec::new());
-    Body::encode(Label { reason, ..Label::default() }, [pause], &mut body);
+    let mut writes = [others, &[pause]].concat();
+    writes.sort_by_key(|write| write.key);
+    Body::encode(Label { reason, ..Label::default() }, writes, &mut body);
     body
 }

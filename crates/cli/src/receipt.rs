@@ -99,7 +99,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Retired projections are listed too, since what they signed still stands.
 fn keys_of(home: &Home) -> anyhow::Result<PublicKeys> {
     let (config, mut keys) = (home.config()?, PublicKeys::default());
-    let mut are_keys = keys.add(Name::of_log(config.cluster), config.checkpoint_key.0);
+    let mut are_keys = true;
+    for key in [&config.checkpoint_key].into_iter().chain(&config.former_checkpoint_keys) {
+        are_keys &= keys.add(Name::of_log(config.cluster), key.0);
+    }
     for member in config.roster.node.iter().chain(&config.roster.retired) {
         if let Peer::Projection(id) = member.name {
             are_keys &= keys.add(Name::of_projection(config.cluster, id), member.signing_key.0);

@@ -49,6 +49,10 @@ pub struct Args {
     /// Clients then cannot tell the two clusters apart, so leave it out of a drill
     #[arg(long)]
     keep_ca: bool,
+    /// Make every secret anew and clear every password, as a copy for tests needs. The copy still
+    /// has every record
+    #[arg(long, conflicts_with_all = ["keep_ca", "leave_log"])]
+    new_keys: bool,
     #[command(flatten)]
     local: LocalArgs,
     /// For separate machines: the addresses of log1, log2...
@@ -70,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let held = HeldHome::take(&Home::in_folder(&args.local.dir)?, Founder::Restore)?;
     let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
     let failed = || format!("cannot restore {}", args.from.display());
-    let restore = Restore::prepare(place, old, args.position.map(Position::new));
+    let restore = Restore::prepare(place, old, args.position.map(Position::new), args.new_keys);
     let mut restore = restore.with_context(failed)?;
     (restore.replays, restore.keeps_authority) = (args.replay, args.keep_ca);
     restore.leaves_log = args.leave_log;
@@ -81,6 +85,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         remark!(
             "warning: keys/operator/admin.password in --keys is not this backup's first password, \
              so the new admin.url logs in only if admin was given that one later"
+        );
+    }
+    if restore.had_clients_certificate() && !args.new_keys {
+        remark!(
+            "warning: the new cluster.toml has no [clients], so projections show the new cluster's \
+             own certificates until you add it"
         );
     }
     let (goal, is_local) = (restore.position(), args.log.is_empty());
@@ -120,6 +130,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     say!("restored cluster {from} to position {goal}\n  chain hash  {}", tip.hash);
     say!("No history expires until a superuser calls daybook.set_retention again.");
+    if args.new_keys {
+        say!("Every key is new. Only admin has a password, which is in admin.url.");
+        say!(
+            "Keep a copy of the new keys/operator/: the old keys do not open this cluster's backups."
+        );
+    }
     say!("Keep a copy of the new cluster.toml: a restore of this cluster needs it.");
     if !is_local {
         hand_out(home, &config);

@@ -27,6 +27,8 @@ pub struct Ancestor<'a> {
     pub home: &'a Home,
     /// Whether clients may keep their `ca.crt`. They then cannot tell the two clusters apart.
     pub keeps_authority: bool,
+    /// Whether the new cluster gets its shared keys and its administrator's password.
+    pub keeps_secrets: bool,
 }
 
 /// Holds the keys in `keys/operator/`.
@@ -38,16 +40,16 @@ pub struct Authority {
 
 impl Authority {
     /// Writes the keys of a new cluster, and returns its configuration for the caller to save
-    /// last of all. With an `ancestor`, the cluster keeps that one's cluster key, checkpoint key,
-    /// archives' keys and administrator's password, so that it can carry on from its log. It lists
-    /// that one's projections as retired, so that their receipts still verify.
+    /// last of all. It may keep an `ancestor`'s cluster key, checkpoint key, archives' keys and
+    /// administrator's password. It always lists that one's public keys, so that old receipts and
+    /// checkpoints still verify.
     pub fn found(
         home: &Home,
         layout: &Layout,
         ancestor: Option<Ancestor<'_>>,
     ) -> Result<Config, ClusterError> {
         layout.check()?;
-        let (cluster, heir_of) = (ClusterId(rand::random()), ancestor.map(|it| it.home));
+        let cluster = ClusterId(rand::random());
         let (key, certificate) = match ancestor.filter(|it| it.keeps_authority) {
             Some(old) => authority_of(old.home)?,
             None => {
@@ -56,7 +58,15 @@ impl Authority {
                 (key.serialize_pem(), params.self_signed(&key)?.pem())
             }
         };
-        let old = heir_of.filter(|old| old.config_path().exists()).map(Home::config).transpose()?;
+        let old = ancestor.map(|it| it.home).filter(|old| old.config_path().exists());
+        let old = old.map(Home::config).transpose()?;
+        let mut former_checkpoint_keys =
+            old.as_ref().map(|it| it.former_checkpoint_keys.clone()).unwrap_or_default();
+        if let Some(old) = ancestor.filter(|it| !it.keeps_secrets) {
+            let key = old.home.secret(Peer::Operator, KeyFile::Checkpoint)?;
+            former_checkpoint_keys.push(key.public_key());
+        }
+        let heir_of = ancestor.filter(|it| it.keeps_secrets).map(|it| it.home);
         let old = old.into_iter().flat_map(|old| [old.roster.retired, old.roster.node]).flatten();
         let retired = old.filter(|member| !member.name.is_log()).collect();
         for (file, fresh) in [
@@ -89,7 +99,9 @@ impl Authority {
             version: CONFIG_VERSION,
             cluster,
             checkpoint_key: home.secret(Peer::Operator, KeyFile::Checkpoint)?.public_key(),
+            former_checkpoint_keys,
             operator_key: operator.public_key(),
+            clients: None,
             settings: Settings::default(),
             roster,
         })
@@ -342,7 +354,7 @@ mod tests {
         let layout = Layout::loopback(1, 1, 7400).unwrap();
         Authority::found(&homes[0], &layout, None).unwrap();
         for (home, heir) in homes.iter().zip(&homes[1..]) {
-            let old = Ancestor { home, keeps_authority: true };
+            let old = Ancestor { home, keeps_authority: true, keeps_secrets: true };
             let Config { cluster, roster, .. } =
                 Authority::found(heir, &layout, Some(old)).unwrap();
             let (authority, member) = (Authority::open(heir, cluster).unwrap(), &roster.node[1]);

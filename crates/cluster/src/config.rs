@@ -1,6 +1,6 @@
 //! `cluster.toml`. It holds no secret.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use daybook_format::{ClusterId, LogId, ProjectionId};
 use serde::{Deserialize, Serialize};
@@ -25,11 +25,25 @@ pub struct Config {
     pub cluster: ClusterId,
     /// Verifies the log's checkpoints.
     pub checkpoint_key: PublicKey,
+    /// Those of the clusters that this one was restored from with new keys. They verify old checkpoints.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_checkpoint_keys: Vec<PublicKey>,
     /// Verifies rosters.
     pub operator_key: PublicKey,
     #[serde(default)]
     pub settings: Settings,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clients: Option<Clients>,
     pub roster: Roster,
+}
+
+/// The certificate that a projection shows to SQL clients and browsers, in place of its own.
+/// Relative paths start at the folder of `cluster.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Clients {
+    pub ssl_cert_file: PathBuf,
+    pub ssl_key_file: PathBuf,
 }
 
 /// What an operator may tune.

@@ -182,7 +182,7 @@ impl Site {
 
     pub fn restore(&self, name: &str, position: Option<u64>) -> Result<Restored, BackupError> {
         let restore =
-            Restore::prepare(self.place(), self.old.clone(), position.map(Position::new))?;
+            Restore::prepare(self.place(), self.old.clone(), position.map(Position::new), false)?;
         let held = HeldHome::take(&self.new_home(name), Founder::Restore)?;
         restore.run(&held, (&layout(), 1), Settings::default(), |_| {})
     }

@@ -69,7 +69,11 @@ async fn a_receipt_outlives_the_horizon_and_needs_the_callers_privileges() {
 
     // A restored cluster has new keys for its projections, and still vouches for the old ones'.
     let heir = Home::in_folder(&cluster.scratch().join("heir")).unwrap();
-    let old = daybook_cluster::Ancestor { home: &cluster.home(), keeps_authority: false };
+    let old = daybook_cluster::Ancestor {
+        home: &cluster.home(),
+        keeps_authority: false,
+        keeps_secrets: true,
+    };
     let config = Authority::found(&heir, &cluster.config().layout(), Some(old));
     heir.save_config(&config.unwrap()).unwrap();
     cluster.run("receipt verify rx.json --keys heir/cluster.toml --signers 3").await;

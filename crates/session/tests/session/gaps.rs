@@ -182,7 +182,7 @@ async fn a_restore_makes_one_gap_whatever_the_modes() {
     let (mut scene, mut disk) = (Scene::new("DEFAULT").await, SimDisk::new(0));
     let mut attempts = scene.cluster.running.projection(0).attempts(Duration::from_secs(60));
     let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
-    let restore = daybook_catalog::genesis_after(Position::new(1), "restored");
+    let restore = daybook_catalog::genesis_after(Position::new(1), "restored", &[]);
     for write in Body::decode(&restore).unwrap().writes() {
         txn.insert(write.key.to_vec(), write.value.to_vec()).unwrap();
     }

@@ -201,7 +201,7 @@ fn a_restored_cluster_expires_nothing_until_the_period_is_set_again() {
     let (cluster, [_, late]) = with_history();
     let set_period = "CALL daybook.set_retention('1 microsecond')";
     cluster.ok(set_period);
-    let restore = genesis_after(cluster.latest().position(), "restored");
+    let restore = genesis_after(cluster.latest().position(), "restored", &[]);
     let mut open = cluster.begin();
     for write in Body::decode(&restore).unwrap().writes() {
         open.txn.insert(write.key.to_vec(), write.value.to_vec()).unwrap();
