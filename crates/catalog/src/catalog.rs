@@ -244,6 +244,16 @@ impl Catalog {
         seen
     }
 
+    /// The catalog to bind a stored text against, if it is to read these tables as they were at
+    /// an earlier position. Such a text finds its tables by id, so their names do not matter.
+    pub fn with_earlier_tables(&self, tables: impl IntoIterator<Item = Arc<Table>>) -> Self {
+        let mut mixed = Self { definitions_id: new_definitions_id(), ..self.clone() };
+        for table in tables {
+            mixed.relations.insert_mut(table.id, Relation::Table(table));
+        }
+        mixed
+    }
+
     pub fn role(&self, id: RoleId) -> Option<&Role> {
         self.roles.get(&id).map(Arc::as_ref)
     }

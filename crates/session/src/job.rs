@@ -120,17 +120,22 @@ impl Job {
         (catalog, today): (&Arc<Catalog>, &Catalog),
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
-        self.plan_under(source, (catalog, today), &self.path(catalog, catalog), pace)
+        let path = &self.path(catalog, catalog);
+        self.plan_under(source, (catalog, today), (path, Lookups::InSnapshot), pace)
     }
 
     fn plan_under(
         &self,
         source: &Source,
         (catalog, today): (&Arc<Catalog>, &Catalog),
-        path: &SearchPath,
+        (path, lookups): (&SearchPath, Lookups),
         pace: Pace,
     ) -> Result<Option<Arc<Planned>>> {
-        let viewer = Some(Viewer { today, role: self.role() });
+        let viewer = Viewer::new(today, self.role());
+        let viewer = Some(match lookups {
+            Lookups::InSnapshot => viewer.looking_up_in(catalog),
+            Lookups::InPresent => viewer,
+        });
         self.plan_by(source, |source| match pace {
             Pace::Brief => source.plan_briefly(catalog, path, viewer),
             Pace::Patient => {
@@ -153,22 +158,34 @@ impl Job {
         source: &Arc<Source>,
         (catalog, today): (&Arc<Catalog>, &Arc<Catalog>),
     ) -> Result<Arc<Planned>> {
-        self.plan_anywhere_under(source, (catalog, today), self.path(catalog, catalog)).await
+        let path = self.path(catalog, catalog);
+        self.plan_in_time(source, (catalog, today), (path, Lookups::InSnapshot)).await
     }
 
-    /// The same, with the catalog of any position.
+    /// The same for a query outside any transaction, with the catalog of any position.
     pub async fn plan_anywhere_under(
         &self,
         source: &Arc<Source>,
         (catalog, today): (&Arc<Catalog>, &Arc<Catalog>),
         path: SearchPath,
     ) -> Result<Arc<Planned>> {
-        if let Some(planned) = self.plan_under(source, (catalog, today), &path, Pace::Brief)? {
+        self.plan_in_time(source, (catalog, today), (path, Lookups::InPresent)).await
+    }
+
+    async fn plan_in_time(
+        &self,
+        source: &Arc<Source>,
+        (catalog, today): (&Arc<Catalog>, &Arc<Catalog>),
+        (path, lookups): (SearchPath, Lookups),
+    ) -> Result<Arc<Planned>> {
+        let brief = self.plan_under(source, (catalog, today), (&path, lookups), Pace::Brief);
+        if let Some(planned) = brief? {
             return Ok(planned);
         }
         let (job, source, catalog) = (self.clone(), source.clone(), catalog.clone());
         let today = Arc::clone(today);
-        let plan = move || job.plan_under(&source, (&catalog, &today), &path, Pace::Patient);
+        let plan =
+            move || job.plan_under(&source, (&catalog, &today), (&path, lookups), Pace::Patient);
         Ok(Box::pin(self.caller.on_thread(plan)).await??.expect("a patient job always plans"))
     }
 
@@ -179,7 +196,7 @@ impl Job {
         catalog: &Arc<Catalog>,
         past: &Catalog,
     ) -> Result<Option<Arc<Planned>>> {
-        let asker = (&self.path(past, catalog), Some(Viewer { today: catalog, role: self.role() }));
+        let asker = (&self.path(past, catalog), Some(Viewer::new(catalog, self.role())));
         self.plan_by(source, |source| source.plan_from_past(catalog, asker, past).map(Some))
     }
 
@@ -199,7 +216,7 @@ impl Job {
                 let catalog = catalogs.definitions_under(then, &job.settings.search_path, role)?;
                 Ok((Arc::clone(&catalog), job.path(&catalog, today)))
             };
-            let asker = (&job.path(&catalog, today), Some(Viewer { today, role }));
+            let asker = (&job.path(&catalog, today), Some(Viewer::new(today, role)));
             Budget::new(&job, Pace::Patient).watch(|| {
                 let earlier = earlier.open(&latest, Edition::in_force(&latest)?, names_at)?;
                 job.plan_by(&source, |it| it.plan_with_earlier(&catalog, asker, &earlier).map(Some))
@@ -356,29 +373,7 @@ impl Job {
         pace: Pace,
         sink: &mut Sink<'_>,
     ) -> Result<bool> {
-        // Lookups are planned by today's tables, which may be newer than a transaction's snapshot.
-        let (version, mut present) = (sight.today.version(), None);
-        if !planned.1.guards().lookups.is_empty()
-            && (sight.snapshot.position().next()..Position::UNCOMMITTED).contains(&version)
-            && !self.can_look_up_in(planned.1, sight)?
-        {
-            let view = self.shared().projection.view();
-            present = Some(view.at(version.max(view.horizon()))?);
-        }
-        self.read_beside(planned, (sight, present.as_ref()), pace, sink)
-    }
-
-    /// Whether the snapshot has each table that the plan's policies read, as it is stored today.
-    fn can_look_up_in(&self, planned: &Planned, sight: &Sight<'_>) -> Result<bool> {
-        let then = self.shared().catalogs.of(sight.snapshot)?;
-        let mut tables =
-            planned.guards().lookups.iter().filter_map(|it| sight.today.table_by_id(it.id));
-        Ok(tables.all(|today| {
-            then.table_by_id(today.id).is_some_and(|then| {
-                (then.space(), &then.columns) == (today.space(), &today.columns)
-                    && today.indexes.iter().all(|index| then.indexes.contains(index))
-            })
-        }))
+        self.read_beside(planned, (sight, None), pace, sink)
     }
 
     /// [`Job::read`], with any lookups of its policies made in `present`.
@@ -569,6 +564,15 @@ impl Job {
             },
         )
     }
+}
+
+/// Where a plan's policies make their lookups.
+#[derive(Clone, Copy)]
+enum Lookups {
+    /// At the position that its transaction reads.
+    InSnapshot,
+    /// At the latest position, whichever the query reads.
+    InPresent,
 }
 
 /// What a writing statement works on.

@@ -71,7 +71,7 @@ impl<'a> Recording<'a> {
         now: Option<Timestamp>,
         hash_at: impl FnOnce(Position) -> Result<String>,
     ) -> Result<Policies> {
-        let Viewer { today, role } = self.viewer();
+        let Viewer { today, role, .. } = self.viewer();
         let mut position = at.max(today.version());
         for range in std::mem::take(&mut *self.lookups.lock()) {
             let mut versions = present.history_within(&range, position, present.position())?;

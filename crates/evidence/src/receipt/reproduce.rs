@@ -163,7 +163,7 @@ impl Receipt {
             let role = today.role_named(&policies.role).ok_or(Refuted("policies"))?.id;
             let occasion = recorded.insert(Recorded {
                 policies,
-                viewer: Viewer { today, role },
+                viewer: Viewer::new(today, role),
                 login: &self.role,
                 allows_missing_roles: edition == Edition::EarlierPolicies,
             });

@@ -121,7 +121,7 @@ impl RelationUse {
     /// `own` is the route by which the viewer itself would read it.
     fn check_by(
         &self,
-        Viewer { today, role }: Viewer,
+        Viewer { today, role, .. }: Viewer,
         cells: impl Iterator<Item = u16>,
         own: Route,
     ) -> Result<()> {
@@ -144,7 +144,7 @@ impl Bound {
 
     /// Whether `role` may read everything, by `today`'s grants.
     pub fn check(&self, today: &Catalog, role: RoleId) -> Result<()> {
-        let viewer = Viewer { today, role };
+        let viewer = Viewer::new(today, role);
         self.relations
             .iter()
             .try_for_each(|used| used.check(viewer, used.needs(&self.columns).1))?;

@@ -1,5 +1,8 @@
 //! Binding a table's policies. Each condition gets a binder of its own, over today's catalog, so no
 //! name of the statement can reach into it.
+//!
+//! Inside a transaction, lookups read the snapshot. If that is older than today's catalog, the
+//! condition is bound again over the snapshot's tables, and is refused unless it means the same there.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -112,7 +115,7 @@ impl<'a> Binder<'a> {
 
     /// `table` is as it was at the position read.
     fn policy_condition(&mut self, condition: &Condition, table: &Table) -> Result<Expr> {
-        let today = self.viewer.expect("only a viewer has policies").today;
+        let viewer = self.viewer.expect("only a viewer has policies");
         if self.open_policies.contains(condition) {
             let message =
                 format!("infinite recursion detected in policy for relation \"{}\"", table.name);
@@ -121,10 +124,42 @@ impl<'a> Binder<'a> {
         if self.open_policies.len() == MAX_NESTING {
             return Err(too_deep());
         }
-        let mut own = Binder::new(today, &PolicyNames, Vec::new()).with_viewer(self.viewer);
+        let (test, bound, terms) = match viewer.snapshot {
+            // The policy of a looked-up table reads the same tables as the one that led to it.
+            _ if !self.open_policies.is_empty() => self.bind_apart(condition, table, self.catalog),
+            None => self.bind_apart(condition, table, viewer.today),
+            Some(snapshot) => self.bind_in_snapshot(condition, table, viewer.today, snapshot),
+        }?;
+        self.terms = terms;
+        let Bound { relations, columns, views, uses_clock, guards: inner, .. } = bound;
+        let guards = &mut self.guards;
+        guards.uses_clock |= uses_clock || inner.uses_clock;
+        guards.asks_roles |= inner.asks_roles;
+        guards.tables.extend(inner.tables);
+        guards.tests.extend(inner.tests);
+        guards.tried.extend(inner.tried);
+        guards.columns.extend(columns.into_iter().chain(inner.columns));
+        guards.views.extend(views.into_iter().chain(inner.views));
+        guards.definitions_ids = Some(viewer.definitions_ids());
+        for used in relations.into_iter().chain(inner.lookups) {
+            guards.lookups.extend((!guards.lookups.contains(&used)).then_some(used));
+        }
+        Ok(test)
+    }
+
+    /// Binds a condition whose lookups find their tables in `catalog`. Gives its test, what it
+    /// reads, and the statement's count of terms with it.
+    fn bind_apart(
+        &self,
+        condition: &Condition,
+        table: &Table,
+        catalog: &Catalog,
+    ) -> Result<(Expr, Bound, usize)> {
+        let today = self.viewer.expect("only a viewer has policies").today;
+        let mut own = Binder::new(catalog, &PolicyNames, Vec::new()).with_viewer(self.viewer);
         (own.outer_view, own.terms) = (self.open_view(), self.terms);
         own.policy_of = Some(table.id);
-        own.governed = Some(self.catalog);
+        own.governed = self.governed.or(Some(self.catalog));
         own.open_policies.clone_from(&self.open_policies);
         own.has_earlier_policies = self.has_earlier_policies;
         let latest = today.governed_table(table.id).filter(|_| !self.has_earlier_policies);
@@ -137,21 +172,46 @@ impl<'a> Binder<'a> {
             }
             _ => error,
         })?;
-        self.terms = own.terms;
-        let Bound { relations, columns, views, uses_clock, guards: inner, .. } = own.finish()?;
-        let guards = &mut self.guards;
-        guards.uses_clock |= uses_clock || inner.uses_clock;
-        guards.asks_roles |= inner.asks_roles;
-        guards.tables.extend(inner.tables);
-        guards.tests.extend(inner.tests);
-        guards.tried.extend(inner.tried);
-        guards.columns.extend(columns.into_iter().chain(inner.columns));
-        guards.views.extend(views.into_iter().chain(inner.views));
-        guards.definitions_id = Some(today.definitions_id());
-        for used in relations.into_iter().chain(inner.lookups) {
-            guards.lookups.extend((!guards.lookups.contains(&used)).then_some(used));
+        let terms = own.terms;
+        Ok((test, own.finish()?, terms))
+    }
+
+    /// The same for lookups in an older `snapshot`. That the text binds there proves too little: the
+    /// name of a missing column may find an outer one, and `>` means another thing for another type.
+    fn bind_in_snapshot(
+        &self,
+        condition: &Condition,
+        table: &Table,
+        today: &Catalog,
+        snapshot: &Catalog,
+    ) -> Result<(Expr, Bound, usize)> {
+        let refusal = |why: String| newer_than_snapshot(table).with_detail(why);
+        let mut own_columns = condition.table.columns.iter();
+        if let Some((_, name)) = own_columns.find(|it| table.place_of_cell(it.0).is_none()) {
+            return Err(refusal(format!("It uses column \"{name}\", which was added later.")));
         }
-        Ok(test)
+        let (_, meant, _) = self.bind_apart(condition, table, today)?;
+        let columns = |it: &Bound| &it.columns | &it.guards.columns;
+        let (used, mut tables) = (columns(&meant), Vec::new());
+        // The reader may not be allowed to know what a view reads, so no name of these is told.
+        let reshaped = || refusal("It looks up a column that was added or retyped later.".into());
+        for RelationUse { id, .. } in meant.relations.iter().chain(&meant.guards.lookups) {
+            let Some(now) = today.table_by_id(*id) else { continue };
+            let then = snapshot.table_by_id(*id);
+            let then =
+                then.ok_or_else(|| refusal("It looks up a table that was created later.".into()))?;
+            let type_in = |it: &Table, cell| it.place_of_cell(cell).map(|at| it.columns[at].ty);
+            let mut cells = used.iter().filter(|it| it.table == *id).map(|it| it.cell);
+            if cells.any(|cell| type_in(then, cell) != type_in(now, cell)) {
+                return Err(reshaped());
+            }
+            tables.push(Arc::clone(then));
+        }
+        match self.bind_apart(condition, table, &today.with_earlier_tables(tables)) {
+            Ok(found) if columns(&found.1) == used => Ok(found),
+            Err(error) if !error.code.as_str().starts_with("42") => Err(error),
+            _ => Err(reshaped()),
+        }
     }
 
     /// The row has the columns of `table`, and the condition sees them in the types of `latest`.
@@ -213,6 +273,15 @@ pub fn bind_policy(
 fn denied(table: &Table, why: &str) -> SqlError {
     let message = format!("permission denied: a policy of table \"{}\" {why}", table.name);
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+}
+
+fn newer_than_snapshot(table: &Table) -> SqlError {
+    let message = format!(
+        "a policy of table \"{}\" needs a change of schema that is later than this transaction's \
+         snapshot",
+        table.name
+    );
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Run the transaction again.")
 }
 
 pub(crate) fn lacks_column(table: &Table, column: &str) -> SqlError {

@@ -31,9 +31,29 @@ pub struct Viewer<'a> {
     /// A whole catalog.
     pub today: &'a Catalog,
     pub role: RoleId,
+    /// The catalog of the position that lookups read, if that has other tables than today's.
+    pub(crate) snapshot: Option<&'a Catalog>,
 }
 
-impl Viewer<'_> {
+impl<'a> Viewer<'a> {
+    /// Its policies make their lookups in the present.
+    pub fn new(today: &'a Catalog, role: RoleId) -> Self {
+        Self { today, role, snapshot: None }
+    }
+
+    /// The same viewer inside a transaction. Its policies and their views are still today's, but
+    /// they look up the tables of `snapshot`.
+    #[must_use]
+    pub fn looking_up_in(self, snapshot: &'a Catalog) -> Self {
+        let is_older = snapshot.definitions_id() != self.today.definitions_id();
+        Self { snapshot: is_older.then_some(snapshot), ..self }
+    }
+
+    /// Within one process, equal numbers mean that a policy is bound in the same way.
+    pub(crate) fn definitions_ids(self) -> [u64; 2] {
+        [self.today, self.snapshot.unwrap_or(self.today)].map(Catalog::definitions_id)
+    }
+
     /// The role whose policies apply to a table that this view, or else the statement, names.
     pub fn reader(self, through: Option<Space>) -> RoleId {
         through.map_or(self.role, |view| self.today.reader(view))
@@ -53,8 +73,8 @@ pub struct Guards {
     pub columns: BTreeSet<ColumnUse>,
     /// The views among those.
     pub views: Vec<Arc<View>>,
-    /// That of the catalog which they, and the types of the row's columns, were taken from.
-    pub(crate) definitions_id: Option<u64>,
+    /// Those of the catalogs which they, and the types of the row's columns, were taken from.
+    pub(crate) definitions_ids: Option<[u64; 2]>,
     /// Whether a policy may ask what time it is.
     pub uses_clock: bool,
     /// Whether one may call `pg_has_role`.
@@ -89,7 +109,7 @@ impl Guards {
         let Some(viewer) = viewer.filter(|it| it.today.has_row_security()) else {
             return self.is_empty();
         };
-        self.definitions_id.is_none_or(|id| id == viewer.today.definitions_id())
+        self.definitions_ids.is_none_or(|ids| ids == viewer.definitions_ids())
             && self.tables.iter().all(|Guarded { table, guard }| {
                 viewer.today.has_guard(viewer.reader(table.through), table.id, guard.as_ref())
             })

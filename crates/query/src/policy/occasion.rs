@@ -51,7 +51,7 @@ const ROLE: Function = Function {
     parameters: &[],
     result: Type::Name,
     call: |occasion, _| {
-        let Viewer { today, role } = occasion.viewer();
+        let Viewer { today, role, .. } = occasion.viewer();
         Ok(today.role(role).map(|role| role.name.as_str()).into())
     },
 };

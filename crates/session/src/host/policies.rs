@@ -43,7 +43,7 @@ impl Occasion for SessionHost<'_> {
     }
 
     fn viewer(&self) -> Viewer<'_> {
-        Viewer { today: self.today, role: self.job.role() }
+        Viewer::new(self.today, self.job.role())
     }
 
     fn login(&self) -> &str {

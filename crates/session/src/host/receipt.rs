@@ -48,7 +48,7 @@ fn receipt(host: &SessionHost<'_>, args: &[Value]) -> Result<Value> {
             true => host.job.path(then, &today),
             false => SearchPath::default(),
         };
-        let viewer = Viewer { today: &today, role: host.job.role() };
+        let viewer = Viewer::new(&today, host.job.role());
         let prepared =
             question.prepare_by_paths(snapshot, (&catalog, &path_in), edition, Some(viewer))?;
         prepared.bound.check(&today, viewer.role)?;

@@ -147,7 +147,7 @@ pub fn cells_of_policies(guards: &Guards) -> impl Iterator<Item = (Space, u16)> 
 impl Ground {
     pub fn check(&self, judge: Judge) -> Result<()> {
         let Judge { today, role, login, .. } = judge;
-        let viewer = Viewer { today, role };
+        let viewer = Viewer::new(today, role);
         let require = |holds: bool| if holds { Ok(()) } else { Err(lost_privilege()) };
         match *self {
             Self::Read { id, through, ref cells } => {

@@ -91,7 +91,7 @@ impl Stored<'_> {
             Some(used) => at(used.version).filter(|it| it.version() == used.version)?,
             None => Arc::clone(&rights),
         };
-        let viewer = repeat.policies().map(|_| Viewer { today: &rules, role: job.role() });
+        let viewer = repeat.policies().map(|_| Viewer::new(&rules, job.role()));
         let planned = source.plan_for(&then, &job.path(&then, &rights), viewer).ok()?;
         Some((Arc::clone(&planned.needs), rules))
     }

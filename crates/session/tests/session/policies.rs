@@ -97,27 +97,89 @@ async fn a_policy_judges_every_past_in_todays_types() {
     }
 }
 
-#[tokio::test]
-async fn lookups_stay_in_the_snapshot_unless_their_table_is_newer() {
+/// The clerk's policy looks up `mine`, through a view, and admits row 1 of `rx`.
+const LOOKUP: &str = "CREATE ROLE clerk LOGIN; CREATE TABLE rx (id int PRIMARY KEY, shop int);
+    CREATE TYPE mood AS ENUM ('calm'); INSERT INTO rx VALUES (1, 1), (2, 1), (3, 1), (10, 1);
+    CREATE TABLE mine (k serial PRIMARY KEY, id int, rank int, spare mood, gone int);
+    CREATE INDEX old ON mine (id); CREATE VIEW own AS SELECT id FROM mine;
+    INSERT INTO mine (id, rank) VALUES (1, 10); GRANT SELECT ON rx, own, mine TO clerk;
+    ALTER TABLE rx ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY p ON rx USING (EXISTS (SELECT FROM own WHERE own.id = rx.id))";
+
+/// What the clerk's transaction is told after each change, and what her next one is. The first change
+/// comes after one that would show her row 2 in place of row 1.
+async fn across(changes: &[&str]) -> [Vec<String>; 2] {
     let cluster = Cluster::start();
     let admin = &mut cluster.session(0, "admin").await;
-    let setup = "CREATE ROLE clerk LOGIN; CREATE TABLE rx (id int PRIMARY KEY);
-        CREATE TABLE mine (id int PRIMARY KEY); CREATE VIEW own AS SELECT id FROM mine;
-        INSERT INTO rx VALUES (1), (2), (3); INSERT INTO mine VALUES (1);
-        GRANT SELECT ON rx, own TO clerk; ALTER TABLE rx ENABLE ROW LEVEL SECURITY;
-        CREATE POLICY p ON rx USING (id IN (SELECT id FROM own))";
-    admin.query(setup).await.unwrap();
+    admin.query(LOOKUP).await.unwrap();
     let clerk = &mut cluster.session(0, "clerk").await;
-    assert_eq!(say(clerk, "BEGIN; SELECT id FROM rx").await, ["BEGIN", "| 1"]);
-    let anew = "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (3);
-        CREATE OR REPLACE VIEW own AS SELECT id FROM later";
-    for (change, seen) in [
-        ("UPDATE mine SET id = 2; CREATE TABLE unrelated (k int)", "| 1"),
-        ("GRANT SELECT ON mine TO clerk; ALTER TABLE mine RENAME TO hers", "| 1"),
-        ("ALTER POLICY p ON rx USING (EXISTS (SELECT FROM own WHERE own.id = rx.id))", "| 1"),
-        (anew, "| 3"),
-    ] {
+    let other = &mut cluster.session(0, "clerk").await;
+    let query = "SELECT id FROM rx ORDER BY id";
+    assert_eq!(say(clerk, &format!("BEGIN; {query}")).await, ["BEGIN", "| 1"]);
+    let snapshot = admin.position().unwrap();
+    admin.query("UPDATE mine SET id = 2").await.unwrap();
+    let mut told = Vec::new();
+    for change in changes {
         admin.query(change).await.unwrap();
-        assert_eq!(say(clerk, "SELECT id FROM rx").await, [seen], "{change}");
+        // This has the same text and the same tables, but its plan makes lookups in the present.
+        say(other, &format!("SET daybook.as_of_position = {snapshot}")).await;
+        say(other, query).await;
+        told.extend(say(clerk, query).await);
+    }
+    say(clerk, "ROLLBACK").await;
+    [told, say(clerk, query).await]
+}
+
+#[tokio::test]
+async fn lookups_read_the_snapshot_whatever_becomes_of_their_table() {
+    for change in [
+        "CREATE TABLE unrelated (k int)",
+        "ALTER TABLE mine RENAME TO hers; CREATE TABLE mine (id int PRIMARY KEY)",
+        "ALTER TABLE mine RENAME id TO was; ALTER TABLE mine ADD id int DEFAULT 3",
+        "ALTER TABLE mine ADD later int DEFAULT 7",
+        "ALTER TABLE mine DROP gone",
+        "ALTER TABLE mine ALTER rank TYPE text",
+        "ALTER TABLE mine DROP spare; DROP TYPE mood",
+        "DROP INDEX old",
+        "DROP INDEX old; CREATE UNIQUE INDEX new ON mine (id)",
+        "TRUNCATE mine; INSERT INTO mine (id) VALUES (2)",
+        "CREATE INDEX ON mine (rank); ALTER POLICY p ON rx USING (id IN (SELECT id FROM mine))",
+        "ALTER TABLE mine ADD later int; ALTER TABLE mine ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY q ON mine USING (rank = 10);
+         ALTER POLICY p ON rx USING (id IN (SELECT id FROM mine))",
+    ] {
+        assert_eq!(across(&[change]).await, [["| 1"], ["| 2"]], "{change}");
+    }
+}
+
+#[tokio::test]
+async fn a_newer_policy_or_view_judges_the_snapshots_lookups() {
+    let changes = [
+        "CREATE INDEX ON mine (rank); CREATE OR REPLACE VIEW own AS SELECT id + 2 AS id FROM mine",
+        "CREATE VIEW ranks AS SELECT rank FROM mine; GRANT SELECT ON ranks TO clerk;
+         UPDATE mine SET rank = 2; ALTER POLICY p ON rx USING (id IN (SELECT rank FROM ranks))",
+    ];
+    assert_eq!(across(&changes).await, [&["| 3", "| 10"][..], &["| 2"]]);
+}
+
+#[tokio::test]
+async fn a_policy_that_the_snapshot_cannot_serve_asks_for_a_retry() {
+    for change in [
+        "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (2);
+         CREATE OR REPLACE VIEW own AS SELECT id FROM later",
+        "ALTER TABLE mine ADD later int DEFAULT 2;
+         CREATE OR REPLACE VIEW own AS SELECT later AS id FROM mine",
+        // In the snapshot, `shop` would be that of `rx`, and every row would pass.
+        "ALTER TABLE mine ADD shop int DEFAULT 2;
+         ALTER POLICY p ON rx USING (EXISTS (SELECT FROM mine WHERE shop = 1) OR id = 2)",
+        // As a number, 10 would pass.
+        "ALTER TABLE mine ALTER rank TYPE text;
+         ALTER POLICY p ON rx USING (EXISTS (SELECT FROM mine WHERE rank > '5') OR id = 2)",
+        "ALTER TABLE rx ADD later int DEFAULT 2; ALTER POLICY p ON rx USING (id = later)",
+        "ALTER TABLE mine ADD later int DEFAULT 2; ALTER TABLE mine ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY q ON mine USING (id = later);
+         ALTER POLICY p ON rx USING (id IN (SELECT id FROM mine))",
+    ] {
+        assert_eq!(across(&[change]).await, [["error 40001"], ["| 2"]], "{change}");
     }
 }

@@ -182,19 +182,6 @@ impl Step {
         ) || matches!(self, RaiseCharts(_) | SetPolicy(_) | InParts(_))
     }
 
-    /// Whether it may give a table other columns, another index or another place for its rows.
-    pub fn may_reshape(&self) -> bool {
-        use Change::*;
-        matches!(
-            self,
-            Self::Write(_, Write::Truncate)
-                | Self::Alter(
-                    _,
-                    ReplaceColumn { .. } | RenameColumn { .. } | CreateIndex | Impose(Rule::Unique)
-                )
-        )
-    }
-
     pub fn locks(&self) -> bool {
         matches!(self, Self::LockRow(..) | Self::LockTable(_))
     }

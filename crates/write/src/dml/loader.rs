@@ -134,7 +134,7 @@ impl Loader {
     fn rules_for(&self, run: &Execution<'_>) -> Result<Rules> {
         let table = &self.rules.table;
         self.catalog.check_columns(run.role, table, Privileges::INSERT, &self.layout.given)?;
-        let viewer = Viewer { today: &self.catalog, role: run.role };
+        let viewer = Viewer::new(&self.catalog, run.role);
         let mut binder =
             Binder::new(&self.catalog, run.extensions, Vec::new()).with_viewer(Some(viewer));
         let policies = Policies::bind(&mut binder, table, &[Command::Insert], false)?;

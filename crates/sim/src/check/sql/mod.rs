@@ -225,9 +225,6 @@ impl Ledger {
         {
             self.schema_changed = position;
         }
-        if self.transcript(attempt).has(Step::may_reshape) {
-            self.timeline.reshapings.insert(position);
-        }
         let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
         let is_given_up =
             request.tries.iter().any(|it| it.has_failed && it.id() == transcript.id());

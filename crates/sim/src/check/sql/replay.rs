@@ -111,8 +111,7 @@ impl<'a> Replay<'a> {
     fn select(&self, table: Name, query: Query, when: When) -> Answer {
         let (tables, at) = self.seen(when);
         if is_derived(table) {
-            let today = self.sight.lookups_at.map_or(&self.tables, |at| self.timeline.at(at));
-            return self.sight.select(table, query, tables, today);
+            return self.sight.select(table, query, tables, &self.tables);
         }
         Ok(self.timeline.answer(table, query, tables, at))
     }

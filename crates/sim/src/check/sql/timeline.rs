@@ -13,13 +13,11 @@ use crate::sql::{LONG, Lines, NULL};
 pub struct Timeline {
     /// The tables after each client's entry, from the origin.
     states: Vec<(Position, Tables)>,
-    /// The entries that gave a table other columns, another index or another place for its rows.
-    pub reshapings: BTreeSet<Position>,
 }
 
 impl Timeline {
     pub fn new(charts: i64) -> Self {
-        Self { states: vec![(Position::ORIGIN, Tables::new(charts))], reshapings: BTreeSet::new() }
+        Self { states: vec![(Position::ORIGIN, Tables::new(charts))] }
     }
 
     pub fn push(&mut self, position: Position, mut tables: Tables) {

@@ -171,14 +171,6 @@ impl Transcript {
         let states = timeline.span(oldest, now).iter();
         let mut sights = Vec::from_iter(states.map(|(_, tables)| Sight::of(self.role, tables)));
         sights.dedup();
-        // A snapshot cannot serve the lookups in a table that has been reshaped since.
-        if let Some(&since) = timeline.reshapings.range(at.next()..).next().filter(|&&it| it <= now)
-        {
-            let later = timeline.span(since, now).iter().map(|it| Some(it.0));
-            let moved = later
-                .flat_map(|lookups_at| sights.iter().map(move |&it| Sight { lookups_at, ..it }));
-            sights.extend(Vec::from_iter(moved));
-        }
         sights
     }
 

@@ -2,8 +2,6 @@
 
 use std::rc::Rc;
 
-use daybook_format::Position;
-
 use super::tables::{Answer, Table, TableId, Tables};
 use crate::sql::NULL;
 use crate::sql::step::{Name, Query, Role};
@@ -21,8 +19,6 @@ pub struct Sight {
     pub is_restricted: bool,
     /// `None` if she is exempt.
     pub policy: Option<Policy>,
-    /// Where the policy makes its lookups, if that is not in her transaction.
-    pub lookups_at: Option<Position>,
 }
 
 impl Sight {
@@ -31,7 +27,6 @@ impl Sight {
         Self {
             is_restricted: is_clerk && !tables.with_id(BASE).clerk_may_read,
             policy: is_clerk.then_some(tables.policy),
-            lookups_at: None,
         }
     }
 
