@@ -50,7 +50,7 @@ pub use lineage::{
 pub use names::{QualifiedName, name_in_text, split_name};
 pub use path::SearchPath;
 pub use policy::{Command, Condition, Guard, Policy, RowSecurity};
-pub use record::{CATALOG_VERSION, Change, RecordOf};
+pub use record::{CATALOG_VERSION, Change, RecordOf, Touched};
 pub use replay::Replay;
 pub use rows::encode_key;
 pub use saslprep::is_portable_password;

@@ -1,7 +1,7 @@
 //! Passwords that have been changed. They are kept outside the catalog, so that a change restarts
 //! no transaction and outdates no plan.
 
-use daybook_format::DecodeError;
+use daybook_format::{DecodeError, Space, Write};
 use daybook_store::Reader;
 use daybook_value::Result;
 
@@ -11,6 +11,13 @@ use crate::{Change, Role, RoleId, spaces};
 impl RoleId {
     pub fn password_key(self) -> Vec<u8> {
         [spaces::PASSWORDS.prefix(), self.0.to_be_bytes()].concat()
+    }
+
+    /// Reads a write of a [`RoleId::password_key`]: whose it is, and whether it leaves a password.
+    pub fn of_password(write: &Write<'_>) -> Result<(Self, bool), DecodeError> {
+        let id = write.key[Space::PREFIX_BYTES..].try_into();
+        let id = id.map_err(|_| DecodeError::Invalid("key of a password"))?;
+        Ok((Self(u32::from_be_bytes(id)), decode::<Option<String>>(write.value)?.is_some()))
     }
 }
 

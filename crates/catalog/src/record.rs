@@ -4,9 +4,10 @@
 //! is [`CATALOG_VERSION`], then JSON, so that a reader of the log needs no Daybook to see who
 //! was granted what.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use daybook_format::{DecodeError, KeyRange, Position, Space, key};
+use daybook_format::{Body, DecodeError, KeyRange, Op, Position, Space, key};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::SqlError;
 use rpds::RedBlackTreeMapSync;
@@ -50,6 +51,14 @@ impl RecordOf {
         let found = reader.get(&change::<()>(kind, id, None).key)?;
         Ok(found.is_some_and(|record| record.position <= position))
     }
+}
+
+/// What the records that an entry wrote are about.
+#[derive(Debug, Default)]
+pub struct Touched {
+    pub roles: BTreeSet<RoleId>,
+    /// Relations, schemas, and whatever else takes grants.
+    pub objects: BTreeSet<Space>,
 }
 
 /// Which records a catalog has.
@@ -129,8 +138,32 @@ impl Catalog {
         catalog.recall_dropped(to).map(|()| catalog)
     }
 
-    /// Removes a key's record. Returns the relation that it is about, if any.
-    pub(crate) fn forget(&mut self, key: &[u8]) -> Result<Option<Space>, DecodeError> {
+    /// Takes in the records that the next entry writes. That costs what they do, and needs no store.
+    /// It keeps its version, and learns nothing of the definitions of dropped tables.
+    pub fn follow(&mut self, entry: &Body<'_>) -> Result<Touched, DecodeError> {
+        let space = |key| Space::of(key).unwrap_or(Space::RESERVED);
+        let writes = || {
+            let early = entry.writes().take_while(|it| space(it.key) <= spaces::CATALOG);
+            early.filter(|it| space(it.key) == spaces::CATALOG)
+        };
+        let mut touched = Touched::default();
+        // All go before any comes, since two may have swapped names.
+        for write in writes() {
+            self.forget(write.key)?;
+            match kind_and_id(write.key)? {
+                (ISSUED, _) => {}
+                (ROLE, id) => _ = touched.roles.insert(RoleId(id)),
+                (_, id) => _ = touched.objects.insert(Space(id)),
+            }
+        }
+        for write in writes().filter(|write| write.op != Op::Delete) {
+            self.absorb(write.key, write.value)?;
+        }
+        Ok(touched)
+    }
+
+    /// Removes a key's record.
+    fn forget(&mut self, key: &[u8]) -> Result<(), DecodeError> {
         let (kind, id) = kind_and_id(key)?;
         self.sizes.set((kind, id), 0);
         match kind {
@@ -141,7 +174,7 @@ impl Catalog {
             RELATION => drop(self.take_relation(Space(id))),
             _ => self.issued = Default::default(),
         }
-        Ok(matches!(kind, ACCESS | RELATION).then_some(Space(id)))
+        Ok(())
     }
 
     pub(crate) fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use daybook_format::{Actor, Entry, Op, Position, Space};
+use daybook_format::{Actor, Entry, Position, Space};
 use daybook_value::Result;
 
 use crate::{Catalog, Relation, RoleId, spaces};
@@ -28,22 +28,12 @@ impl Replay {
 
     /// Takes the next entry.
     pub fn apply(&mut self, entry: &Entry<'_>) -> Result<()> {
-        let prefix = spaces::CATALOG.prefix();
-        let writes: Vec<_> = entry.body.writes().filter(|it| it.key.starts_with(&prefix)).collect();
-        if !writes.is_empty() {
-            let mut after = self.catalog.clone();
-            let mut touched = Vec::new();
-            // All go before any comes, since two may have swapped names.
-            for write in &writes {
-                touched.extend(after.forget(write.key)?);
-            }
-            for write in writes.iter().filter(|write| write.op != Op::Delete) {
-                after.absorb(write.key, write.value)?;
-            }
-            let before = std::mem::replace(&mut self.catalog, after);
+        if entry.body.writes().any(|it| Space::of(it.key) == Some(spaces::CATALOG)) {
+            let before = self.catalog.clone();
+            let touched = self.catalog.follow(&entry.body)?;
             let author = before.role_named(Actor::decode(entry.body.label.actor).role);
             let member = author.filter(|role| !role.superuser).map(|role| role.id);
-            touched.into_iter().for_each(|id| self.judge(id, &before, member));
+            touched.objects.into_iter().for_each(|id| self.judge(id, &before, member));
         }
         self.through = self.through.next();
         Ok(())

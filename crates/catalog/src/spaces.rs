@@ -36,13 +36,15 @@ pub const PARTS: Space = Space(18);
 pub const FEED: Space = Space(20);
 /// Holds no keys. Names the database in grants, from cluster version 6.
 pub const DATABASE: Space = Space(32);
+/// Holds no keys. Names `daybook.events` in grants, from cluster version 8.
+pub const EVENTS: Space = Space(48);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);
 
 /// The tables in the schema `daybook` that only the administrator reads until they are granted.
-pub const GRANTABLE: [(&str, Space); 4] =
-    [("changes", FEED), ("holds", HOLDS), ("log", LOG), ("reads", READ_LOG)];
+pub const GRANTABLE: [(&str, Space); 5] =
+    [("changes", FEED), ("events", EVENTS), ("holds", HOLDS), ("log", LOG), ("reads", READ_LOG)];
 
 /// `daybook.holds(name, position)`.
 pub fn holds() -> &'static Table {

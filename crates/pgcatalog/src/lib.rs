@@ -57,7 +57,7 @@ impl Extensions for PgCatalog {
             id,
             parameters: Vec::new(),
             columns: columns.collect(),
-            ordered_by: None,
+            ordered_by: &[],
         })
     }
 

@@ -17,21 +17,29 @@ pub struct VirtualTable {
     pub id: u32,
     pub parameters: Vec<Type>,
     pub columns: Vec<(String, Type)>,
-    /// An integer column that never falls from row to row.
-    pub ordered_by: Option<usize>,
+    /// The rows come sorted by these integer columns.
+    pub ordered_by: &'static [usize],
 }
 
 /// What a statement's conditions allow in a virtual table's `bigint`, `oid` and `timestamptz`
 /// columns. Times are in microseconds since 1970.
 #[derive(Clone, Debug, Default)]
-pub struct Bounds(pub(crate) Vec<(usize, RangeInclusive<i64>)>);
+pub struct Bounds {
+    pub(crate) ranges: Vec<(usize, RangeInclusive<i64>)>,
+    pub(crate) unused: Vec<usize>,
+}
 
 impl Bounds {
     /// The only range that NULL may be in.
     pub const ALL: RangeInclusive<i64> = i64::MIN..=i64::MAX;
 
+    /// False if the statement never looks at the column, which the host may then leave NULL.
+    pub fn uses(&self, column: usize) -> bool {
+        !self.unused.contains(&column)
+    }
+
     pub fn of(&self, column: usize) -> RangeInclusive<i64> {
-        let ranges = self.0.iter().filter(|(bounded, _)| *bounded == column);
+        let ranges = self.ranges.iter().filter(|(bounded, _)| *bounded == column);
         ranges.fold(Self::ALL, |all, (_, one)| {
             *all.start().max(one.start())..=*all.end().min(one.end())
         })

@@ -56,7 +56,7 @@ fn changes(
     bounds: &Bounds,
     emit: &mut Emit<'_>,
 ) -> Result<()> {
-    let after = start(system.snapshot, &args[0])?;
+    let after = start(system.snapshot, "changes", &args[0])?;
     let named = Named::all(system, &args[1..], after)?;
     let may_read_all = system.today.allows(system.role, spaces::FEED, Privileges::SELECT);
     let (feed, view) = (Feed { system, named, may_read_all }, system.snapshot.view());
@@ -75,10 +75,10 @@ fn changes(
 }
 
 /// A feed that cannot be complete is refused, never shortened.
-fn start(snapshot: &Snapshot, after: &Value) -> Result<Position> {
+pub(crate) fn start(snapshot: &Snapshot, feed: &str, after: &Value) -> Result<Position> {
     let requested = after.as_int().and_then(|after| u64::try_from(after).ok()).map(Position::new);
     let requested =
-        requested.ok_or_else(|| SqlError::invalid_parameter("changes needs a position"))?;
+        requested.ok_or_else(|| SqlError::invalid_parameter(format!("{feed} needs a position")))?;
     let (horizon, commit) = (snapshot.horizon(), snapshot.position());
     match requested {
         _ if requested < horizon => {

@@ -5,6 +5,7 @@
 
 mod changes;
 mod document;
+mod events;
 mod log;
 mod named;
 mod proofs;
@@ -32,7 +33,7 @@ struct SystemTable {
     name: &'static str,
     /// `None` for a table, which is named without brackets.
     parameters: Option<&'static [Type]>,
-    /// If the first is named `position`, it never falls from row to row.
+    /// If the first is named `position`, the rows are sorted by it, and by `n` if that comes next.
     columns: &'static [(&'static str, Type)],
     /// Runs on a thread that may block. It checks privileges itself.
     rows: fn(&System<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
@@ -48,6 +49,8 @@ static TABLES: &[SystemTable] = &[
     proofs::CHECKPOINT_OF_SIZE,
     proofs::INCLUSION_PROOF,
     proofs::CONSISTENCY_PROOF,
+    events::AFTER,
+    events::AFTER_HASH,
 ];
 
 /// The declarations, for binding.
@@ -73,7 +76,11 @@ impl Extensions for SystemNames {
             id,
             parameters,
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
-            ordered_by: (table.columns[0].0 == "position").then_some(0),
+            ordered_by: match table.columns {
+                [("position", _), ("n", _), ..] => &[0, 1],
+                [("position", _), ..] => &[0],
+                _ => &[],
+            },
         })
     }
 
@@ -88,6 +95,9 @@ impl Extensions for SystemNames {
 /// What a system table shows that needs a privilege.
 pub enum Shown {
     Log,
+    Events,
+    /// The statements and parameters in the records of reads.
+    Records,
     AllChanges,
     ChangesOf(daybook_format::Space),
     SchemaOf(daybook_format::Space),

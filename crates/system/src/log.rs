@@ -52,11 +52,8 @@ fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -
 
 /// The position read, with its hash.
 fn applied(system: &System<'_>, _: &[Value], _: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
-    let (position, mut tip) = (system.snapshot.position(), system.snapshot.view().tip());
-    if position != tip.position {
-        tip = system.fetch(position, position)?.after;
-    }
-    emit(&[position_value(position), Value::bytes(&tip.hash.0)]).map(drop)
+    let tip = system.tip_at(system.snapshot.position())?;
+    emit(&[position_value(tip.position), Value::bytes(&tip.hash.0)]).map(drop)
 }
 
 pub(crate) fn position_value(position: Position) -> Value {
@@ -72,6 +69,14 @@ pub(crate) fn text_or_null(text: &str) -> Value {
 }
 
 impl System<'_> {
+    /// The chain hash of a position that has been applied.
+    pub(crate) fn tip_at(&self, position: Position) -> Result<Tip> {
+        match self.snapshot.view().tip() {
+            tip if tip.position == position => Ok(tip),
+            _ => Ok(self.fetch(position, position)?.after),
+        }
+    }
+
     /// Visits the entries after `after` that are within `bounds`, up to the position read, until
     /// `visit` returns false.
     pub(crate) fn for_each_entry(

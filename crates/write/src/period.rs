@@ -11,7 +11,8 @@ use crate::keys;
 const PERIOD_VERSION: u8 = 1;
 const DAY_MICROS: i64 = 86_400_000_000;
 
-pub(crate) fn period(reader: &dyn Reader) -> Result<Option<Interval>> {
+/// `None` keeps history for ever.
+pub fn period(reader: &dyn Reader) -> Result<Option<Interval>> {
     let Some(found) = reader.get(&spaces::RETENTION.prefix())? else { return Ok(None) };
     let mut input = daybook_format::codec::Decoder(&found.value);
     match input.byte()? {

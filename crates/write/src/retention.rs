@@ -243,7 +243,8 @@ async fn clock_after(
     }
 }
 
-fn horizon(reader: &dyn Reader) -> Result<Position> {
+/// The horizon that the log had set by the reader's position.
+pub fn horizon(reader: &dyn Reader) -> Result<Position> {
     let Some(found) = reader.get(key::HORIZON)? else { return Ok(Position::ORIGIN) };
     Ok(key::horizon_from(&found.value).ok_or(DecodeError::Invalid("horizon"))?)
 }
@@ -262,12 +263,17 @@ fn earliest_hold(reader: &dyn Reader) -> Result<Option<(Position, String)>> {
     let mut held = Vec::new();
     let mut holds = reader.scan(&spaces::HOLDS.range())?;
     while let Some(hold) = holds.next()? {
-        let mut row = Vec::new();
-        spaces::holds().decode(hold.key, hold.value, None, &mut row)?;
-        let [Value::Text(name), Value::Int(at @ 0..)] = &row[..] else {
-            return Err(DecodeError::Invalid("hold").into());
-        };
-        held.push((Position::new(at.unsigned_abs()), name.to_string()));
+        held.push(decode_hold(hold.key, hold.value)?);
     }
     Ok(held.into_iter().min())
+}
+
+/// The position that a stored hold keeps, and its name.
+pub fn decode_hold(key: &[u8], value: &[u8]) -> Result<(Position, String)> {
+    let mut row = Vec::new();
+    spaces::holds().decode(key, value, None, &mut row)?;
+    let [Value::Text(name), Value::Int(at @ 0..)] = &row[..] else {
+        return Err(DecodeError::Invalid("hold").into());
+    };
+    Ok((Position::new(at.unsigned_abs()), name.to_string()))
 }

@@ -20,8 +20,9 @@ mod readers;
 mod refusals;
 mod role_text;
 mod settling;
+mod summary;
 
-use daybook_catalog::{CatalogCache, SearchPath};
+use daybook_catalog::{Catalog, CatalogCache, Privileges, RoleId, SearchPath, spaces};
 use daybook_format::{Actor, Position, Timestamp};
 use daybook_query::{Bounds, Edition, Extensions, HostFunction, VirtualTable};
 use daybook_store::Snapshot;
@@ -39,6 +40,7 @@ pub use meaning::{Marks, meaning, meaning_of_query};
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::{Certainty, Sieve};
 pub use refusals::{MAX_REFUSED_BYTES, may_quote_rows};
+pub use summary::Summary;
 
 /// Above the ids of a session's own tables, and below those of `pg_catalog`.
 const READS: u32 = 1 << 15;
@@ -98,6 +100,12 @@ impl ReadLogNames {
     pub fn is_readers(id: u32) -> bool {
         id == READERS
     }
+
+    /// What a role needs to see the statements and parameters of the records.
+    pub fn check_privilege(today: &Catalog, role: RoleId) -> Result<()> {
+        today.check(role, spaces::READ_LOG, "daybook.reads", Privileges::SELECT)?;
+        today.check_never_guarded(role, "the record of reads")
+    }
 }
 
 impl Extensions for ReadLogNames {
@@ -111,7 +119,7 @@ impl Extensions for ReadLogNames {
         };
         let columns = columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect();
         let parameters = vec![Type::Text; args.unwrap_or(0)];
-        Some(VirtualTable { id, parameters, columns, ordered_by: None })
+        Some(VirtualTable { id, parameters, columns, ordered_by: &[] })
     }
 
     fn function(&self, _: Option<&str>, _: &str, _: usize) -> Option<HostFunction> {
@@ -199,7 +207,6 @@ impl Found<'_> {
         certainty: &str,
     ) -> Result<Vec<Value>> {
         let actor = Actor::decode(record.actor);
-        let text = |text: &str| shown((!text.is_empty()).then_some(text));
         let position = |position: Position| Value::Int(position.get() as i64);
         let value = |&(name, _): &(&str, Type)| {
             Ok(match name {
@@ -208,8 +215,8 @@ impl Found<'_> {
                 "role" => text(actor.role),
                 "person" => text(actor.person),
                 "certainty" => text(certainty),
-                "statement" => text(record.statement),
-                "parameters" => Value::Array(record.parameters()?.into_iter().map(shown).collect()),
+                "statement" => record.shown_statement(),
+                "parameters" => record.shown_parameters()?,
                 "_types" => types(record)?,
                 "_time_zone" => text(record.time_zone),
                 "_search_path" => shown(record.search_path()),
@@ -229,11 +236,26 @@ impl Found<'_> {
     }
 }
 
+/// Call these on what [`Record::without_passwords`] gives.
+impl Record<'_> {
+    pub fn shown_statement(&self) -> Value {
+        text(self.statement)
+    }
+
+    pub fn shown_parameters(&self) -> Result<Value> {
+        Ok(Value::Array(self.parameters()?.into_iter().map(shown).collect()))
+    }
+}
+
 /// NULL unless the record has one for each of its parameters.
 fn types(record: &Record<'_>) -> Result<Value> {
     let names = Vec::from_iter(record.type_names().split_terminator(',').map(Value::from));
     let is_whole = !record.time_zone.is_empty() && names.len() == record.parameters()?.len();
     Ok(if is_whole { Value::Array(names.into_iter().collect()) } else { Value::Null })
+}
+
+fn text(text: &str) -> Value {
+    shown((!text.is_empty()).then_some(text))
 }
 
 /// Earlier releases stored zero bytes, at which a client written in C would take the text to end.

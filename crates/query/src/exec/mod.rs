@@ -230,9 +230,9 @@ fn open_for<'a>(step: &'a Step, work: f64, row: &mut Row, env: &'a Env) -> Resul
             contained(plan.open(work, row, env), plan.scan.slots.all())
         }
         Op::Scan(scan) => scan.open(work, row, env),
-        Op::Generate { generator, bounds } => {
+        Op::Generate { generator, bounds, unused } => {
             let rows = Stream::new(1, move |_, row, out| {
-                simple::generate(generator, bounds, row, env, out)
+                simple::generate(generator, (bounds, unused), row, env, out)
             });
             contained(Ok(rows), generator.slots.iter().copied())
         }

@@ -186,7 +186,7 @@ pub(super) fn recurse(
 
 pub(super) fn generate(
     generator: &Generator,
-    bounds: &[(usize, Comparison, Expr)],
+    (bounds, unused): (&[(usize, Comparison, Expr)], &[usize]),
     row: &mut Row,
     env: &Env,
     out: &mut Out,
@@ -214,8 +214,9 @@ pub(super) fn generate(
             })
         }
         Source::Virtual { table, written, zone, .. } => {
-            let (mut args, bounds) =
+            let (mut args, ranges) =
                 (Expr::eval_all(args, row, env)?, integer_bounds(bounds, row, env)?);
+            let bounds = Bounds { ranges, unused: unused.to_vec() };
             args.extend(written.iter().cloned());
             let mut flow = Ok(());
             let emit = &mut |values: &[Value]| {
@@ -260,7 +261,11 @@ fn side_by_side(
     }
 }
 
-fn integer_bounds(bounds: &[(usize, Comparison, Expr)], row: &Row, env: &Env) -> Result<Bounds> {
+fn integer_bounds(
+    bounds: &[(usize, Comparison, Expr)],
+    row: &Row,
+    env: &Env,
+) -> Result<Vec<(usize, RangeInclusive<i64>)>> {
     let range = |op: Comparison, value: Value| {
         let value = match value {
             Value::Int(value) => value,
@@ -280,5 +285,5 @@ fn integer_bounds(bounds: &[(usize, Comparison, Expr)], row: &Row, env: &Env) ->
     let each = bounds
         .iter()
         .map(|(column, op, value)| Ok((*column, range(*op, value.eval_or_failed(row, env)?))));
-    each.collect::<Result<_>>().map(Bounds)
+    each.collect()
 }

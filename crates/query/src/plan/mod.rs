@@ -125,7 +125,7 @@ impl<'a> Planner<'a> {
         self.env.map_or(Ok(()), |env| env.check_time(0))?;
         with_stack(|| match node {
             Node::Scan(scan) => self.scan(scan, wanted),
-            Node::Generate(generator) => self.generate(generator, wanted.filter),
+            Node::Generate(generator) => self.generate(generator, wanted),
             Node::Join(join) => self.join(join, wanted),
             Node::Compute { input, assignments } => self.compute(*input, assignments, wanted),
             Node::Group { input, grouping } => self.group(*input, grouping, wanted),
@@ -157,9 +157,10 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn generate(self, mut generator: Generator, filter: Vec<Expr>) -> Result<Step> {
+    fn generate(self, mut generator: Generator, wanted: Wanted) -> Result<Step> {
+        let Wanted { slots: mut used, filter, .. } = wanted;
         self.fold(&mut generator.args);
-        let (mut bounds, mut order) = (Vec::new(), Vec::new());
+        let (mut bounds, mut order, mut unused) = (Vec::new(), Vec::new(), Vec::new());
         let rows = match (&generator.source, generator.args.as_slice()) {
             (Source::Values, args) => (args.len() / generator.slots.len()) as f64,
             // Shared rows are found once anyway. An error is kept until they are needed.
@@ -169,7 +170,10 @@ impl<'a> Planner<'a> {
                 (values / generator.slots.len()).max(1) as f64
             }
             (Source::Virtual { table, .. }, _) => {
-                order.extend(table.ordered_by.map(|column| generator.slots[column]));
+                order.extend(table.ordered_by.iter().map(|&column| generator.slots[column]));
+                used.extend(slots_of(&filter));
+                let places = 0..generator.slots.len();
+                unused.extend(places.filter(|&place| !used.contains(&generator.slots[place])));
                 let own = generator.slots.iter().copied().collect();
                 for (column, (&slot, (_, ty))) in
                     generator.slots.iter().zip(&table.columns).enumerate()
@@ -191,7 +195,7 @@ impl<'a> Planner<'a> {
             }
             _ => 10.0,
         };
-        let step = Step::new(Op::Generate { generator, bounds }, rows, rows * cost::ROW);
+        let step = Step::new(Op::Generate { generator, bounds, unused }, rows, rows * cost::ROW);
         Ok(Step { order, ..step }.filtered(filter))
     }
 

@@ -71,10 +71,11 @@ pub(crate) struct Planned {
 pub(crate) enum Op {
     OneRow,
     Scan(Box<ScanPlan>),
-    /// `bounds` are on a virtual table's columns, by their places.
+    /// `bounds` and `unused` are about a virtual table's columns, by their places.
     Generate {
         generator: Generator,
         bounds: Vec<(usize, Comparison, Expr)>,
+        unused: Vec<usize>,
     },
     Filter {
         input: Box<Step>,

@@ -14,7 +14,7 @@ mod sessions;
 use std::cell::Cell;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use daybook_catalog::{Catalog, Privileges, SearchPath, Table, spaces};
+use daybook_catalog::{Catalog, SearchPath, Table, spaces};
 use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
 use daybook_format::{Position, Space};
 use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
@@ -178,7 +178,7 @@ impl Extensions for OwnNames {
             id: id as u32,
             parameters: table.parameters.unwrap_or_default().to_vec(),
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
-            ordered_by: None,
+            ordered_by: &[],
         })
     }
 
@@ -253,6 +253,8 @@ impl SessionHost<'_> {
             rely_on: &|shown| {
                 job.rely_on(match shown {
                     Shown::Log => Ground::Log(spaces::LOG),
+                    Shown::Events => Ground::Select(spaces::EVENTS),
+                    Shown::Records => Ground::Log(spaces::READ_LOG),
                     Shown::AllChanges => Ground::Log(spaces::FEED),
                     Shown::ChangesOf(table) => Ground::Feed(table),
                     Shown::SchemaOf(table) => Ground::Select(table),
@@ -302,8 +304,7 @@ impl SessionHost<'_> {
     }
 
     fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
-        today.check(self.job.role(), spaces::READ_LOG, "daybook.reads", Privileges::SELECT)?;
-        today.check_never_guarded(self.job.role(), "the record of reads")
+        ReadLogNames::check_privilege(today, self.job.role())
     }
 }
 

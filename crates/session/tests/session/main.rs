@@ -8,6 +8,7 @@ mod cursors;
 mod cut_short;
 mod definitions;
 mod early_reads;
+mod events;
 mod gaps;
 mod groups;
 mod holdings;
