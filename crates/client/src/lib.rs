@@ -68,6 +68,11 @@ fn describe(error: &tokio_postgres::Error) -> String {
             let more: String = more.flat_map(|line| ["\n", line]).collect();
             format!("{} ({}){more}", said.message(), said.code().code())
         }
+        (None, Some(cause)) if cause.to_string().contains("UnknownIssuer") => {
+            format!(
+                "{error}: {cause}\nAdd the server's root certificate to the end of sslrootcert."
+            )
+        }
         (None, Some(cause)) => format!("{error}: {cause}"),
         (None, None) => error.to_string(),
     }

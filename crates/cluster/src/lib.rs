@@ -7,6 +7,7 @@
 
 mod address;
 mod authority;
+mod company;
 mod config;
 mod error;
 pub mod frame;
@@ -23,7 +24,8 @@ mod tls;
 
 pub use address::Address;
 pub use authority::{Ancestor, Authority, CERTIFICATE_DAYS, NewKeys};
-pub use config::{Config, Layout, MAX_LOGS, MAX_PROJECTIONS, Settings};
+pub use company::CompanyCertificate;
+pub use config::{Clients, Config, Layout, MAX_LOGS, MAX_PROJECTIONS, Settings};
 pub use error::ClusterError;
 pub use home::{ADMIN_ROLE, Home, KeyFile};
 pub use member::Member;

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use daybook_format::ClusterId;
 use rustls::client::verify_server_name;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -58,17 +59,12 @@ impl Credentials {
     fn assemble(authority: &str, key: &str, pem: String) -> Result<Self, Cause> {
         let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes())?;
-        let expires = expiry(&certificate)?;
+        let (_, expires) = validity(&certificate)?;
         if expires <= SystemTime::now() {
             return Err("it has expired; `daybook renew` makes a new one".into());
         }
 
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        // The cheapest suite on processors with AES instructions goes first.
-        let cheapest = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
-        provider.cipher_suites.sort_by_key(|suite| suite.suite() != cheapest);
-        let provider = Arc::new(provider);
+        let provider = provider();
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
         let roots = Arc::new(roots);
@@ -77,12 +73,8 @@ impl Credentials {
         members.verify_client_cert(&certificate, &[], UnixTime::now())?;
 
         let chain = || vec![certificate.clone()];
-        let server = || ServerConfig::builder_with_provider(provider.clone());
-        let web = server()
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain(), key.clone_key())?;
-        let mut accept = server()
+        let web = for_web(chain(), key.clone_key())?;
+        let mut accept = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(members)
             .with_single_cert(chain(), key.clone_key())?;
@@ -97,8 +89,32 @@ impl Credentials {
     }
 }
 
-fn expiry(certificate: &CertificateDer<'_>) -> Result<SystemTime, Cause> {
+fn provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    // The cheapest suite on processors with AES instructions goes first.
+    let cheapest = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != cheapest);
+    Arc::new(provider)
+}
+
+/// For HTTPS, which asks for no certificate.
+pub(crate) fn for_web(
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<ServerConfig, rustls::Error> {
+    ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+}
+
+/// When a certificate begins and expires. A time before 1970 counts as 1970.
+pub(crate) fn validity(
+    certificate: &CertificateDer<'_>,
+) -> Result<(SystemTime, SystemTime), Cause> {
     let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
-    let seconds = u64::try_from(parsed.validity().not_after.timestamp())?;
-    Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+    let dates = [parsed.validity().not_before, parsed.validity().not_after];
+    let since_1970 = dates.map(|it| Duration::from_secs(it.timestamp().try_into().unwrap_or(0)));
+    Ok(since_1970.map(|it| SystemTime::UNIX_EPOCH + it).into())
 }

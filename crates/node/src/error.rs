@@ -22,6 +22,9 @@ pub enum NodeError {
     #[error("the certificate cannot serve SQL clients: {0}")]
     Tls(daybook_wire::TlsError),
 
+    #[error("a certificate in ssl_cert_file has expired, or is not valid yet")]
+    CertificateDates,
+
     #[error("another process is using {0}; stop it first")]
     InUse(PathBuf),
 

@@ -75,7 +75,10 @@ pub(crate) async fn plain(stream: impl AsyncRead + AsyncWrite + Unpin, routes: R
 }
 
 pub(crate) async fn secure(socket: TcpStream, node: &Node, routes: Router) {
-    let acceptor = TlsAcceptor::from(node.membership.credentials().web.clone());
+    let acceptor = TlsAcceptor::from(match &node.role {
+        Role::Log(_) => node.membership.credentials().web.clone(),
+        Role::Projection(handle) => handle.certificate.for_web(),
+    });
     if let Ok(peer) = socket.peer_addr()
         && let Ok(Ok(stream)) = timeout(TLS_LIMIT, acceptor.accept(socket)).await
     {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_cluster::{Address, ClusterError, Home, Membership, Network, Peer};
-use tokio::time::{Instant, sleep};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::log_driver::LogHandle;
 use crate::node::{Node, Role};
@@ -16,7 +17,7 @@ use crate::{NodeError, client_threads, folder, front, marker, process, upgrade};
 
 /// A killed predecessor may take this long to let go of the data folder.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(2);
-/// How often `cluster.toml` and the certificate are read again.
+/// How often `cluster.toml` and the certificates are read again. SIGHUP does so at once.
 const RELOAD_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -48,6 +49,7 @@ pub fn run(options: &Options) -> Result<(), NodeError> {
 
 async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), NodeError> {
     let signalled = process::stop_signal(options.supervised)?;
+    let hangups = signal(SignalKind::hangup())?;
     let (name, cluster) = (options.name, membership.cluster());
     let member = membership.first_config().member(name)?;
     let (disk, version) = patiently(|| folder::open(&options.data, cluster, name)).await?;
@@ -98,7 +100,7 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
     let (address, data) = (member.address.clone(), (options.data.clone(), disk));
     let node = Arc::new(Node::new(membership, network, role, address, data));
     tokio::spawn(front::serve(listener, node.clone()));
-    tokio::spawn(reload(node.membership.clone()));
+    tokio::spawn(reload(node.clone(), hangups));
 
     tokio::select! {
         ended = driver => return ended.expect("a panic in a driver aborts").map(drop),
@@ -138,12 +140,12 @@ async fn dismissed(membership: &Membership) -> ClusterError {
     }
 }
 
-async fn reload(membership: Arc<Membership>) {
+async fn reload(node: Arc<Node>, mut hangups: Signal) {
     let mut reported = None;
     loop {
-        sleep(RELOAD_GAP).await;
-        let membership = membership.clone();
-        let outcome = tokio::task::spawn_blocking(move || membership.reload()).await;
+        _ = timeout(RELOAD_GAP, hangups.recv()).await;
+        let node = node.clone();
+        let outcome = tokio::task::spawn_blocking(move || node.reload()).await;
         let problem = outcome.ok().and_then(Result::err).map(|error| error.to_string());
         if let Some(problem) = problem.as_ref().filter(|_| problem != reported) {
             tracing::warn!(problem, "carrying on with the files as they were");

@@ -10,6 +10,7 @@ use daybook_disk::{Disk, RealDisk};
 use daybook_format::ClusterVersion;
 use daybook_format::protocol::{Answer, Query};
 
+use crate::NodeError;
 use crate::driver::Condition;
 use crate::gauge::Gauge;
 use crate::log_driver::LogHandle;
@@ -58,6 +59,16 @@ impl Node {
         Self { membership, network, role, address, room, disk, stopping: AtomicBool::new(false) }
     }
 
+    /// Takes up changes to `cluster.toml` and the certificates. One bad file holds up no other.
+    pub fn reload(&self) -> Result<(), NodeError> {
+        let shown = match &self.role {
+            Role::Log(_) => Ok(()),
+            Role::Projection(handle) => handle.certificate.reload(),
+        };
+        self.membership.reload()?;
+        shown
+    }
+
     /// Gives up whatever others depend on, so that this node's going costs nobody an error.
     pub async fn wind_down(&self) {
         self.stopping.store(true, Relaxed);
@@ -97,6 +108,10 @@ impl Node {
         let (roster, connected) = (self.membership.roster(), self.network.connected());
         let mut unreachable: Vec<_> = roster.node.iter().map(|member| member.name).collect();
         unreachable.retain(|name| *name != self.membership.me() && !connected.contains(name));
+        let shown = match &self.role {
+            Role::Log(_) => None,
+            Role::Projection(handle) => Some(&handle.certificate),
+        };
         Process {
             pid: std::process::id(),
             http: format!("http://{}", self.address),
@@ -108,6 +123,8 @@ impl Node {
             roster: roster.signature.iter().take(8).map(|byte| format!("{byte:02x}")).collect(),
             has_rival_roster: !self.membership.rivals().is_empty(),
             certificate_expires: seconds(self.membership.credentials().expires),
+            clients_certificate_expires: shown.and_then(|it| it.expires()).map(seconds),
+            has_unused_clients_certificate: shown.is_some_and(|it| it.has_problem()),
             clock: seconds(SystemTime::now()),
             disk_free_bytes,
             disk_total_bytes,

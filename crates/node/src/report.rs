@@ -69,6 +69,12 @@ pub struct Process {
     pub is_stopping: bool,
     /// Seconds since 1970, as is `clock`.
     pub certificate_expires: u64,
+    /// The same for the certificate of `[clients]`, if the node shows one.
+    #[serde(default)]
+    pub clients_certificate_expires: Option<u64>,
+    /// The files that `[clients]` names cannot be used, so it shows an earlier certificate.
+    #[serde(default)]
+    pub has_unused_clients_certificate: bool,
     pub clock: u64,
     pub disk_free_bytes: u64,
     pub disk_total_bytes: u64,

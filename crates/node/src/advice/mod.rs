@@ -444,6 +444,18 @@ fn upkeep(survey: &Survey, generation: u64) -> Vec<Advice> {
             "Run `daybook renew`. No node needs to stop.",
         ),
         (
+            having(&|p| {
+                p.clients_certificate_expires.is_some_and(|it| it < now + RENEW_WITHIN_SECONDS)
+            }),
+            "The certificate for clients has expired, or does within 30 days, on",
+            "Replace the files that [clients] names in its cluster.toml. No node needs to stop.",
+        ),
+        (
+            having(&|p| p.has_unused_clients_certificate),
+            "The files that [clients] names cannot be used, so an earlier certificate is shown on",
+            "The node's log says why. Mend them before it restarts, since it may then not start.",
+        ),
+        (
             names(survey, |node| {
                 survey.logs().any(|(_, log)| log.leader && log.wrong_clocks.contains(&node.name))
             }),

@@ -9,9 +9,7 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use daybook_cluster::{
-    Address, Credentials, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
-};
+use daybook_cluster::{Address, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame};
 use daybook_disk::Disk;
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{ClusterVersion, LogId, ProjectionId, Time};
@@ -22,7 +20,7 @@ use daybook_projection::{
 use daybook_proof::{Name, NoteKey};
 use daybook_session::Engine;
 use daybook_store::{Caching, Options, Store, StoreError};
-use daybook_wire::{Server, Tls};
+use daybook_wire::Server;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
@@ -38,6 +36,7 @@ use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
 mod applier;
+mod certificate;
 mod comparison;
 mod shedding;
 mod stranded;
@@ -46,6 +45,7 @@ mod witnesses;
 mod workers;
 
 use applier::Applier;
+use certificate::ShownCertificate;
 use comparison::Comparison;
 use shedding::Shedding;
 use timekeeper::Timekeeper;
@@ -64,6 +64,7 @@ pub(crate) struct ProjectionHandle {
     pub projection: Projection,
     pub engine: Engine,
     pub server: Server,
+    pub certificate: Arc<ShownCertificate>,
     pub health: Arc<StoreHealth>,
     pub comparison: Comparison,
     pub shedding: Shedding,
@@ -143,10 +144,9 @@ impl ProjectionHandle {
             ..session_options(settings)
         };
         let engine = Engine::new(projection.clone(), cluster_key.expose(), options);
-        let server = Server::new(sql_tls(&membership.credentials())?, engine.clone());
+        let (certificate, server) = ShownCertificate::start(membership, &engine)?;
         tokio::spawn(engine.clone().housekeep());
         tokio::spawn(account_for_removed(engine.clone(), projection.clone(), membership.clone()));
-        tokio::spawn(follow_certificate(membership.clone(), server.clone()));
 
         let shedding = Shedding::start(&projection, &server, disk, membership, network);
         let peers = workers::start(&projection, network, membership, &health);
@@ -179,6 +179,7 @@ impl ProjectionHandle {
                 projection,
                 engine,
                 server,
+                certificate,
                 health,
                 comparison,
                 shedding,
@@ -353,22 +354,6 @@ fn session_options(settings: &Settings) -> daybook_session::Options {
     options.read_window_bytes = settings.read_window_mib << 20;
     options.limits.time = Duration::from_secs(settings.query_limit_seconds);
     options
-}
-
-fn sql_tls(credentials: &Credentials) -> Result<Tls, NodeError> {
-    Tls::new(vec![credentials.certificate.clone()], credentials.key.clone_key())
-        .map_err(NodeError::Tls)
-}
-
-async fn follow_certificate(membership: Arc<Membership>, server: Server) {
-    let mut credentials = membership.watch_credentials();
-    credentials.mark_changed();
-    while credentials.changed().await.is_ok() {
-        match sql_tls(&membership.credentials()) {
-            Ok(tls) => server.set_tls(tls),
-            Err(error) => tracing::warn!(%error, "keeping the old certificate"),
-        }
-    }
 }
 
 struct ProjectionDriver {
