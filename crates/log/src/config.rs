@@ -48,7 +48,7 @@ impl Config {
     }
 
     /// Every replica but this one.
-    pub(crate) fn peers(&self) -> impl Iterator<Item = LogId> + use<> {
+    pub(crate) fn peers(&self) -> impl Iterator<Item = LogId> + Clone + use<> {
         let id = self.id;
         (0..self.replicas as u8).map(LogId).filter(move |&peer| peer != id)
     }
@@ -74,6 +74,8 @@ pub struct Timing {
     pub ping: Duration,
     /// The longest that a leader may be silent. The timeout in force follows the measured gaps.
     pub election: Duration,
+    /// The least time for which a preferred replica must have been healthy to be given the lead.
+    pub preference: Duration,
     /// The least time between batches while one is uncommitted. Each costs dozens of packets and
     /// wake-ups across the cluster, however small it is.
     pub batch_gap: Duration,
@@ -91,6 +93,7 @@ impl Default for Timing {
             heartbeat: Duration::from_millis(50),
             ping: Duration::from_millis(20),
             election: Duration::from_millis(550),
+            preference: Duration::from_secs(30),
             batch_gap: Duration::from_micros(500),
             retry: Duration::from_millis(250),
             scrub_pause: Duration::from_millis(100),

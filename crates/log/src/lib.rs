@@ -32,6 +32,7 @@ mod storage;
 mod window;
 
 pub use config::{Config, MAX_REPLICAS, Sizes, Timing};
+pub use core::Ranks;
 pub use driver::{Effect, Input, TICK};
 pub use error::LogError;
 pub use hard_state::FILE as MARKER_FILE;

@@ -8,6 +8,7 @@ use daybook_format::{Incarnation, LogId, Now, Position, Tip};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::core::Preference;
 use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::mend::Mending;
@@ -15,14 +16,15 @@ use crate::quarantine::Quarantine;
 use crate::running::Running;
 use crate::storage::{Scan, Storage, end};
 use crate::{
-    Config, Counters, Effect, Floor, Input, LogError, MAX_REPLICAS, Measurements, Role, Status,
-    Trouble,
+    Config, Counters, Effect, Floor, Input, LogError, MAX_REPLICAS, Measurements, Ranks, Role,
+    Status, Trouble,
 };
 
 /// One log replica. It is `Send`; one thread owns it.
 #[derive(Debug)]
 pub struct Replica {
     config: Config,
+    ranks: Ranks,
     phase: Phase,
 }
 
@@ -53,7 +55,13 @@ impl Replica {
                 replicas: config.replicas,
             });
         }
-        Ok(Self { phase: Phase::first(&config, data, marker, now)?, config })
+        let phase = Phase::first(&config, data, marker, now)?;
+        Ok(Self { phase, config, ranks: Ranks::default() })
+    }
+
+    /// Says which replicas had better lead. Replicas that are told otherwise lose only time.
+    pub fn prefer(&mut self, ranks: Ranks) {
+        self.ranks = ranks;
     }
 
     /// Handles every input that is waiting, as one batch, then the timers, and appends the
@@ -75,6 +83,8 @@ impl Replica {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Stopped) {
             Phase::Running(mut running) => {
                 running.core.now = now;
+                let leadership = running.raft.leadership(&running.core);
+                Preference::observe(&mut running.core, self.ranks, leadership);
                 let outcome = inputs.try_for_each(|input| running.handle(input));
                 let outcome = outcome.and_then(|()| running.end_step(effects));
                 running.blame_foreign_log(outcome)?;

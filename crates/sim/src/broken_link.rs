@@ -133,7 +133,7 @@ impl World {
     }
 
     /// Whether that replica reaches a quorum, and all of those projections, both ways.
-    fn could_serve(&self, log: usize, projections: &[usize]) -> bool {
+    pub fn could_serve(&self, log: usize, projections: &[usize]) -> bool {
         let (own, cut) = (Node::Log(log), &self.network.cut);
         let reaches = |other| !cut.contains(&(own, other)) && !cut.contains(&(other, own));
         let replicas = (0..self.logs.len()).filter(|&it| reaches(Node::Log(it))).count();
@@ -142,7 +142,7 @@ impl World {
     }
 
     /// Writes and reads through each of these projections, and bounds every wait.
-    fn expect_service(&mut self, projections: &[usize], time: Duration, rows: &mut u32) {
+    pub fn expect_service(&mut self, projections: &[usize], time: Duration, rows: &mut u32) {
         let (end, mut waiting) = (self.now + time, Vec::new());
         while self.now < end || !waiting.is_empty() {
             let (now, sends) = (self.now, self.now < end);

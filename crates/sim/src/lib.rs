@@ -9,6 +9,7 @@
 //! - `archives` archives the log of still later seeds, and has the replicas trim it.
 //! - `caches` adds snapshots to some of those, and projections that rest on them.
 //! - `broken_link` cuts one link between sites, and requires all of them to serve.
+//! - `sites` tells the nodes their sites, fails whole ones, and follows the feeds and the lead.
 //! - `sql` gives the projections of the last seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
@@ -32,6 +33,7 @@ mod planted;
 mod profile;
 mod run;
 mod script;
+mod sites;
 mod sql;
 mod trees;
 mod witnesses;
@@ -45,5 +47,6 @@ pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use run::{RARE_PATHS, Report, Tally, run};
 pub use script::{SCENARIOS, run_script};
+pub use sites::SITE_SEEDS;
 pub use sql::{FIRST_SQL_SEED, OLD_READS_SEEDS, TRIMMED_SQL_SEEDS};
 pub use witnesses::FIRST_WITNESSED_SEED;

@@ -21,6 +21,8 @@ pub enum Plot {
     LoneFault,
     /// Bounds the wait in every site, and the elections.
     BrokenLink,
+    /// Bounds where the feeds and the lead go, as sites fail and return.
+    Sites,
     Overload,
     /// No fault, and every client at a few rows.
     Contention,
@@ -53,6 +55,8 @@ pub struct Profile {
     pub weather: Weather,
     /// Between the two furthest of three sites. Zero puts every machine in one.
     pub site_round_trip: Duration,
+    /// If the nodes are told their sites: those that are preferred for the lead, in order.
+    pub preferred_sites: Option<Vec<usize>>,
     /// A log replica's processor time for each input and effect.
     pub message_cost: Duration,
     /// The usual time of one disk job.
@@ -100,6 +104,7 @@ impl Profile {
             plot: Plot::ManyFaults,
             weather: Weather::CALM,
             site_round_trip: Duration::ZERO,
+            preferred_sites: None,
             message_cost: Duration::ZERO,
             disk_time: Duration::from_micros(300),
             apply_time: Duration::from_micros(3),

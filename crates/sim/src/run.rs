@@ -11,6 +11,7 @@ use crate::broken_link::BROKEN_LINK_SEEDS;
 use crate::caches::CACHED_SEEDS;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
+use crate::sites::SITE_SEEDS;
 use crate::sql::{FIRST_SQL_SEED, OLD_READS_SEEDS, TRIMMED_SQL_SEEDS};
 use crate::witnesses::FIRST_WITNESSED_SEED;
 use crate::world::World;
@@ -66,6 +67,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         FIRST_WITNESSED_SEED..FIRST_ARCHIVED_SEED => Profile::witnessed,
         _ if CACHED_SEEDS.contains(&seed) => Profile::cached,
         _ if BROKEN_LINK_SEEDS.contains(&seed) => Profile::broken_link,
+        _ if SITE_SEEDS.contains(&seed) => Profile::with_sites,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
         _ if TRIMMED_SQL_SEEDS.contains(&seed) => Profile::with_trimmed_sql,
@@ -76,6 +78,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         match world.profile.plot {
             Plot::LoneFault => return world.suffer_lone_fault(),
             Plot::BrokenLink => return world.suffer_broken_links(),
+            Plot::Sites => return world.suffer_faults_of_sites(),
             Plot::Overload => return world.suffer_overload(),
             Plot::Contention => return world.suffer_contention(),
             Plot::Sql => return world.serve_sql(),

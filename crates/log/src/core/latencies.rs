@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::clock::DRIFT_DIVISOR;
 use super::reach::WIDENING_PATIENCE;
 use super::samples::{Peak, Recent};
-use super::{Core, Member};
+use super::{Core, Member, Preference};
 use crate::message::{Echo, Ping, Says};
 use crate::{Config, MAX_REPLICAS, TICK, Timing};
 
@@ -43,6 +43,8 @@ struct Latency {
     round_trips: Recent,
     /// The least round trip ever measured.
     distance: Option<Duration>,
+    /// The least round trip to a quorum that it has told of.
+    quorum_distance: Option<Duration>,
     gaps: Peak,
 }
 
@@ -59,6 +61,7 @@ pub struct Latencies {
     slow_message_until: Time,
     stands_back_until: Time,
     summary: Summary,
+    pub preference: Preference,
 }
 
 /// Worked out at each ping, since every append needs it.
@@ -93,6 +96,7 @@ impl Latencies {
             slow_message_until: Time::default(),
             stands_back_until: Time::default(),
             summary: Summary::default(),
+            preference: Preference::default(),
         }
     }
 
@@ -214,6 +218,32 @@ impl Latencies {
         })
     }
 
+    /// Whether that follower of this leader could commit and date entries in its place.
+    pub fn could_lead(core: &Core, follower: LogId) -> bool {
+        Self::ready(core).any(|it| it.member.id == follower && it.ping.has_time)
+            && Self::could_commit(core, follower)
+    }
+
+    /// Whether that follower of this leader hears as many ready replicas as it does.
+    pub fn hears_as_many(core: &Core, follower: LogId) -> bool {
+        let heard = core.latencies.latencies[follower.index()].heard;
+        heard.is_some_and(|it| it.ping.ready_followers >= Self::ready(core).count())
+    }
+
+    /// Whether that follower is near enough to a quorum that it would not be found slow as leader.
+    pub fn is_as_well_placed(core: &Core, follower: LogId) -> bool {
+        let (this, latency) = (&core.latencies, &core.latencies.latencies[follower.index()]);
+        // One that stands back does not say. If it is as quick as ever from here, it is taken to be so
+        // from everywhere.
+        let is_as_ever = (this.round_trip(core.now.time, follower).zip(latency.distance))
+            .is_some_and(|(now, least)| !is_clearly_slower(now, least));
+        let told = latency.heard.and_then(|it| it.ping.quorum_round_trip);
+        let theirs = told.or(latency.quorum_distance.filter(|_| is_as_ever));
+        let rivals = [this.summary.quorum_round_trip, this.summary.best_round_trip];
+        let best = rivals.into_iter().flatten().min();
+        theirs.zip(best).is_some_and(|(theirs, best)| !is_clearly_slower(theirs, best))
+    }
+
     /// A count of ready replicas, with this one if it is.
     fn with_own(core: &Core, others: usize) -> usize {
         others + usize::from(core.counts(core.member()) && core.storage.is_ready(core.now.time))
@@ -303,6 +333,8 @@ impl Latencies {
         let member = Member { id, incarnation, confirmed: ping.confirmed };
         let heard = Heard { at: now, term, member, ping };
         (latency.heard, latency.owed) = (Some(heard), latency.owed.or(Some(heard)));
+        latency.quorum_distance =
+            latency.quorum_distance.into_iter().chain(ping.quorum_round_trip).min();
         let echo = ping.echo.filter(|it| it.to == core.me.incarnation && it.sent <= now);
         if let Some(echo) = echo {
             // The peer timed its hold by a clock that may run a little faster than this one.

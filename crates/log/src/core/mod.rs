@@ -2,6 +2,7 @@
 
 mod clock;
 mod latencies;
+mod preference;
 mod reach;
 mod samples;
 
@@ -9,7 +10,9 @@ use daybook_format::probe::planted;
 use daybook_format::{Incarnation, LogId, Now, Position, Term, Timestamp};
 use rand_chacha::ChaCha8Rng;
 
+pub use clock::DRIFT_DIVISOR;
 pub use latencies::{Latencies, is_clearly_slower};
+pub use preference::{Preference, Ranks};
 
 use crate::driver::Outbox;
 use crate::hard_state::HardState;

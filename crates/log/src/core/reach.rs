@@ -69,15 +69,18 @@ impl Reach {
             .count()
     }
 
+    /// The projections that have lately asked this replica for a commit point.
+    pub fn asking(&self, now: Time) -> impl Iterator<Item = &ClientId> {
+        let recent = self.asked_at.iter().filter(move |&(_, &at)| now.since(at) < COMPLAINT_LIFE);
+        recent.map(|it| it.0).filter(|client| client.projection().is_some())
+    }
+
     /// Whether every projection that this replica serves, as leader of `term`, reaches `heir` too.
     /// One that has only just stopped complaining is a doubt, since the heir still counts it as a gain.
     pub fn all_served_reach(&self, now: Time, term: Term, heir: LogId) -> bool {
         let is_recent = |at: Time| now.since(at) < COMPLAINT_LIFE;
-        let asking = self.asked_at.iter().filter(|&(_, &at)| is_recent(at)).map(|it| it.0);
-        let mut served = asking.filter(|client| {
-            client.projection().is_some()
-                && !self.is_stranded(now, client, term, COMPLAINT_LIFE_AT_LEADER)
-        });
+        let mut served = (self.asking(now))
+            .filter(|client| !self.is_stranded(now, client, term, COMPLAINT_LIFE_AT_LEADER));
         served.all(|client| {
             let report = self.reports.get(client).filter(|(_, at)| is_recent(*at));
             report.is_some_and(|(replicas, _)| replicas.contains(&heir))

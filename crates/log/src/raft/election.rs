@@ -428,10 +428,14 @@ fn send_reply(core: &mut Core, (id, to): Candidate, pre_vote: Option<u64>, grant
 }
 
 /// Lines the followers up behind a lost leader, so that they seldom split the vote.
-/// Those that would make poor leaders go last.
+/// Preferred ones go first, and those that would make poor leaders go last.
 fn stagger(core: &Core, leader: LogId) -> Duration {
     let replicas = core.config.replicas;
-    let mut place = (core.config.id.index() + replicas - leader.index() - 1) % replicas;
+    let turn = |id: LogId| {
+        let after_leader = (id.index() + replicas - leader.index() - 1) % replicas;
+        (id == leader, core.latencies.preference.ranks().of(id), after_leader)
+    };
+    let mut place = core.config.peers().filter(|&peer| turn(peer) < turn(core.config.id)).count();
     let is_ill_placed =
         core.latencies.is_poorly_placed() || core.latencies.stands_back(core.now.time);
     if !core.me.confirmed || core.storage.is_stalled() || is_ill_placed {

@@ -12,7 +12,7 @@ use daybook_format::{LogId, Position, Time};
 
 use super::progress::Report;
 use super::streak::Streak;
-use crate::core::{Core, Latencies};
+use crate::core::{Core, Latencies, Preference};
 use crate::message::Says;
 use crate::serve::{Draining, Sequencer};
 use crate::{Drained, TICK};
@@ -75,7 +75,8 @@ impl Handover {
         self.request = Some(Request { heir, needs, expires, is_planned });
     }
 
-    /// A leader that cannot commit, be reached or date entries gives way to a replica that can.
+    /// A leader that cannot commit, be reached or date entries gives way to a replica that can. One that
+    /// has no such fault gives way to a preferred replica, as if the operator had asked.
     pub fn review(&mut self, core: &mut Core, live: impl Iterator<Item = Report> + Clone) {
         if core.now.time < self.review_at {
             return;
@@ -98,6 +99,10 @@ impl Handover {
             && let Some(heir) = better.filter(|_| has_lasted).or(timekeeper.filter(|_| lacks_time))
         {
             self.choose(core, heir, false);
+        }
+        let is_free = self.request.is_none() && self.attempt.is_none();
+        if let Some(heir) = Preference::review(core, |id| is_free && follows(id)) {
+            self.choose(core, heir, true);
         }
     }
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use daybook_format::Time;
 
+use crate::core::DRIFT_DIVISOR;
+
 /// An append may take longer than the last by this much for each byte, and not be late.
 const SLOWEST_BYTE: Duration = Duration::from_micros(1);
 
@@ -26,7 +28,9 @@ impl Liveness {
     /// The liveness after another append, unless that is older than the newest.
     pub fn after(self, now: Time, sent: Time, bytes: usize, slack: Duration) -> Option<Self> {
         let transfer = SLOWEST_BYTE * u32::try_from(bytes).unwrap_or(u32::MAX);
-        let due = self.due + sent.since(self.sent) + transfer + slack;
+        // Over a long cut, this replica's clock may have gained a whole timeout on the leader's.
+        let gap = sent.since(self.sent);
+        let due = self.due + gap + gap / DRIFT_DIVISOR + transfer + slack;
         (sent >= self.sent).then_some(Self { sent, due: due.min(now) })
     }
 
@@ -41,5 +45,17 @@ impl Liveness {
         let is_older = due < self.due;
         self.due = self.due.min(due);
         is_older
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drift_over_a_long_silence_is_not_taken_for_lateness() {
+        let (sent, now) = (Time(60_000_000), Time(60_600_000));
+        let liveness = Liveness::on_time(Time(0), Time(0)).after(now, sent, 0, Duration::ZERO);
+        assert_eq!(liveness.map(|it| it.leader_clock(now)), Some(sent));
     }
 }

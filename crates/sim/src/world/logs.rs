@@ -123,10 +123,13 @@ impl World {
             (config.timing.heartbeat, config.timing.election) = (TICK, TICK * 6);
             config.timing.ping = TICK;
         }
+        config.timing.preference = self.profile.preference_wait();
         log.machine.has_foreign_file = log.machine.holds_foreign_file();
         let (data, marker) = (Arc::new(log.machine.disk.clone()), Arc::new(log.marker.clone()));
         let replica = Replica::open(config, data, marker, log.machine.clocks(self.now));
-        log.replica = Some(replica.map_err(|error| error.to_string())?);
+        log.replica
+            .insert(replica.map_err(|error| error.to_string())?)
+            .prefer(self.profile.ranks());
         Ok(())
     }
 
