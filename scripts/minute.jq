@@ -11,7 +11,9 @@ def between($a; $b):
     stolen: rate(.machine.stolen), idle: rate(.machine.idle), disk_wait: rate(.machine.disk_wait),
     cores: ($b.cpu | with_entries(.key as $kind | .value = rate(.cpu[$kind]))),
     rates: ($b.sum | with_entries(select(.key | endswith("_total")) | .key as $name | .value = rate(.sum[$name]))),
-    dirty_mb: $b.machine.dirty_mb, most: $b.most
+    written: ($b.written | with_entries(.key as $kind | .value = rate(.written[$kind]))),
+    disk: {written: rate(.machine.written), discarded: rate(.machine.discarded), writes: rate(.machine.writes)},
+    most: $b.most
   };
 
 $run[0].rounds[0] as $round
@@ -25,14 +27,16 @@ between(at($figures.from_second); at($figures.from_second + $figures.seconds)) a
 | ($round.timeline[:$figures.from_second + $figures.seconds]) as $seconds
 | (if $worst > 0 then
     "slowest 1% of writes, the worst of each 3 s: " + ([$seconds | range(0; length; 3) as $n | .[$n:$n + 3] | map(.writes.p99_ms) | max | round] | join(" ")),
-    "second write read stolen idle disk% dirtyMB flush merge compare scrub runs tailMB mergedMB term",
-    ($seconds | sort_by([.writes.p99_ms / 25, .lookups.p99_ms / 10] | -max)[:$worst] | sort_by(.from_second)[]
+    "disk MB a second, in each 6 s: " + ([range(0; $seconds | length; 6) | between(at(.); at(. + 6)).disk.written | megabytes] | join(" ")),
+    "second write read stolen idle disk% diskMB freedMB kwrites merge compare runs mergedMB",
+    ($seconds | sort_by(-.lookups.p99_ms)[:$worst] | sort_by(.from_second)[]
       | [.from_second, (.writes.p99_ms | round), (.lookups.p99_ms | round)] + (second(.from_second) | [
-          (.stolen | tenths), (.idle | tenths), (.disk_wait * 100 | round), (.dirty_mb | round),
-          cores("flush", "merge", "compare", "scrub"), (.most.store_runs // 0 | round),
-          (.most.store_memory_bytes, .rates.store_merged_bytes_total | megabytes), (.most.log_term // 0 | round)
+          (.stolen | tenths), (.idle | tenths), (.disk_wait * 100 | round), (.disk.written, .disk.discarded | megabytes),
+          (.disk.writes / 1000 | round), cores("merge", "compare"), (.most.store_runs // 0 | round),
+          (.rates.store_merged_bytes_total | megabytes)
         ]) | join(" "))
   else empty end),
   "cores: " + ($minute | .cores + {idle} | to_entries | map(select(.value >= 0.05) | "\(.key) \(.value | tenths)") | sort | join(", ")),
+  "written MB a second: " + ($minute | .written + {disk: .disk.written} | to_entries | map(select(.value >= 5e6) | "\(.key) \(.value | megabytes)") | sort | join(", ")),
   ($line | sub(" stolen [0-9.]+"; "")) + " stolen \($minute.stolen | tenths)"
     + "; uncompared \($uncompared / $figures.offered_a_second | short) s, runs \($minute.most.store_runs // 0 | round)"

@@ -1,15 +1,18 @@
 # shellcheck shell=bash disable=SC2154 # scripts/benchmark sources this, and has the settings.
 # The experiments that measure whole minutes, and what the machine and the nodes did in each second.
 
-# Prints the machine's counters, each kind of thread's CPU time, and the nodes' metrics, as one JSON object.
+# Prints the machine's counters, each kind of thread's CPU time and writes, and the nodes' metrics, as one JSON object.
 # Each argument is ROLE=PID. Times are in seconds. A metric has its sum over the nodes, and its largest value.
 sample() {
-  local pair files=() urls=()
-  for pair in "$@"; do files+=("/proc/${pair#*=}/stat" "/proc/${pair#*=}"/task/*/stat); done
+  local pair task files=() urls=()
+  for pair in "$@"; do
+    files+=("/proc/${pair#*=}/stat")
+    for task in "/proc/${pair#*=}"/task/*; do files+=("$task"/{stat,io}); done
+  done
   [[ $server == postgres || -n $cluster ]] ||
     urls=("http://127.0.0.1:[$port-$((port + projections - 1))]/metrics" "http://127.0.0.1:[$((port + 100))-$((port + 104))]/metrics")
   {
-    grep -sH '' /proc/{stat,meminfo,pressure/io} "${files[@]}" || true
+    grep -sH '' /proc/{stat,pressure/io} "/sys/dev/block/$(stat -c %Hd:%Ld "$work")/stat" "${files[@]}" || true
     ((${#urls[@]} == 0)) || curl -s --max-time 1 --parallel "${urls[@]}" 2>/dev/null || true
   } | awk -v now="$(now_ms)" -v roles="$*" -v hertz="$(getconf CLK_TCK)" '
     function members(values, key, text) {
@@ -18,20 +21,22 @@ sample() {
     }
     BEGIN { for (n = split(roles, pairs, "[ =]"); n > 0; n -= 2) role[pairs[n]] = pairs[n - 1] }
     $1 == "/proc/stat:cpu" { machine["stolen"] = $9 / hertz; machine["idle"] = ($5 + $6) / hertz }
-    $1 == "/proc/meminfo:Dirty:" { machine["dirty_mb"] = $2 / 1000 }
+    sub(/^\/sys[^ ]*stat: */, "") { machine["written"] = $7 * 512; machine["discarded"] = $14 * 512; machine["writes"] = $5 }
     $1 == "/proc/pressure/io:some" { machine["disk_wait"] = substr($5, 7) / 1e6 }
-    /^\/proc\/[0-9]/ {
+    /^\/proc\/[0-9][^ ]*\/io:wchar/ && kind != owner { written[kind] += $2 }
+    /^\/proc\/[0-9][^ ]*\/stat:/ {
       split($1, path, "/")
       owner = role[path[3]]; thread = $2; is_thread = path[4] == "task"
       sub(/.*\) /, "")
       spent = ($12 + $13) / hertz
+      kind = thread ~ /^\(db-/ ? owner "-" substr(thread, 5, length(thread) - 5) : owner
       if (!is_thread) cpu[owner] += spent
-      else if (thread ~ /^\(db-/) { cpu[owner] -= spent; cpu[owner "-" substr(thread, 5, length(thread) - 5)] += spent }
+      else if (kind != owner) { cpu[owner] -= spent; cpu[kind] += spent }
     }
     /^daybook_[a-z_]* [0-9.]*$/ { name = substr($1, 9); sum[name] += $2; if ($2 >= most[name]) most[name] = $2 }
     END {
-      printf "{\"ms\":%s,\"machine\":%s,\"cpu\":%s,\"sum\":%s,\"most\":%s}\n",
-        now, members(machine), members(cpu), members(sum), members(most)
+      printf "{\"ms\":%s,\"machine\":%s,\"cpu\":%s,\"written\":%s,\"sum\":%s,\"most\":%s}\n",
+        now, members(machine), members(cpu), members(written), members(sum), members(most)
     }'
 }
 
