@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use daybook_cluster::{Config, Membership, Peer};
+use daybook_cluster::{Config, Membership, Peer, Site};
 use daybook_format::ClusterVersion;
 use daybook_format::protocol::LONGEST_DRAIN;
 use daybook_node::report::Report;
@@ -11,13 +11,14 @@ use daybook_node::{Control, Survey};
 use tokio::time::sleep;
 
 use crate::common::{ConfigArg, block_on, say};
+use crate::status::sites;
 
 const LIMIT: Duration = LONGEST_DRAIN.saturating_add(Duration::from_secs(10));
 const POLL_GAP: Duration = Duration::from_millis(50);
 /// A handover that fails holds writes up for a moment, so it is not asked for at every poll.
 const ASK_GAP: Duration = Duration::from_secs(1);
 
-/// Hand the lead of the log to a chosen replica
+/// Hand the lead of the log to a chosen replica, or say in which sites it should be
 ///
 /// Writes wait for a few round trips, and none fails. Run it in the folder that `init` or `up`
 /// made. It exits with 0 once that replica leads. It refuses if a projection still lacks a large entry
@@ -27,15 +28,24 @@ pub struct Args {
     #[command(flatten)]
     config: ConfigArg,
     /// The log replica, such as log3
-    name: Peer,
+    #[arg(required_unless_present_any = ["prefer", "no_preference"])]
+    name: Option<Peer>,
+    /// From now on, keep the lead in the first of these sites that has had a healthy replica for 30 s.
+    /// One that reaches fewer nodes, or is clearly slower, is passed over
+    #[arg(long, value_name = "SITE,...", value_delimiter = ',', conflicts_with_all = ["name", "now"])]
+    prefer: Vec<Site>,
+    /// Undo --prefer
+    #[arg(long, conflicts_with_all = ["name", "now", "prefer"])]
+    no_preference: bool,
     /// Do not wait for large entries. A projection that lacks one may fail writes, or send its
     /// clients elsewhere
     #[arg(long)]
     now: bool,
 }
 
-pub fn run(Args { config, name, now }: Args) -> anyhow::Result<()> {
+pub fn run(Args { config, name, prefer, now, .. }: Args) -> anyhow::Result<()> {
     let home = config.home()?;
+    let Some(name) = name else { return block_on(crate::member::prefer(home, prefer)) };
     let config = home.config()?;
     let Peer::Log(heir) = config.member(name)?.name else {
         bail!("{name} is a projection, and only a log replica can lead");
@@ -49,6 +59,7 @@ pub fn run(Args { config, name, now }: Args) -> anyhow::Result<()> {
             let survey = Survey::take(config.cluster, &logs).await;
             if survey.leader() == Some(name) {
                 say!("{name} leads.");
+                sites::warn_of_return(&config.roster, name);
                 return Ok(());
             }
             let state = survey.node(name).context("the roster lists it")?.state.as_str();

@@ -5,14 +5,19 @@ use std::fs::File;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use daybook_cluster::{Address, Authority, Config, Home, Member, Membership, Peer, Roster};
+use daybook_cluster::{Authority, Config, Home, Location, Member, Membership, Peer, Roster, Site};
 use daybook_node::{Control, ControlError, Survey, bundle};
 use futures_util::future::join_all;
 
 use crate::common::{ConfigArg, block_on, say};
 use crate::operator::{lock_keys, survey_members};
+use crate::status::sites;
 
-/// List, add, remove or replace nodes while the cluster runs
+mod labels;
+
+pub use labels::prefer;
+
+/// List, add, remove, replace or label nodes while the cluster runs
 ///
 /// Run it in the folder that `init` or `up` made, which has the operator's keys. A change reaches
 /// the running nodes at once, and the others from their peers when they start.
@@ -30,8 +35,8 @@ enum Action {
     List,
     /// Add a projection, and write its bundle
     Add {
-        #[arg(value_name = "HOST:PORT")]
-        address: Address,
+        #[arg(value_name = "HOST:PORT[@SITE]")]
+        location: Location,
         /// Keep only this much of the published store on its disk, and fetch the rest when it is
         /// needed. The cluster needs an archive, and three projections that keep everything
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(Member::CACHE_MIB))]
@@ -42,41 +47,53 @@ enum Action {
     /// Revoke a node's key, and write a bundle with a new key and an empty disk in its place
     Replace {
         name: Peer,
-        /// The new machine's address, or the old one again
-        #[arg(value_name = "HOST:PORT")]
-        address: Address,
+        /// The new machine's address, or the old one again. Without a site, it keeps the old one's
+        #[arg(value_name = "HOST:PORT[@SITE]")]
+        location: Location,
         /// Replace a log replica even though the others are no sound majority. Only for a
         /// disk that is really lost
         #[arg(long)]
         disk_is_lost: bool,
+    },
+    /// Say which site a node is in. Nothing restarts
+    Site {
+        name: Peer,
+        #[arg(required_unless_present = "none")]
+        site: Option<Site>,
+        /// Take its label away
+        #[arg(long, conflicts_with = "site")]
+        none: bool,
     },
     /// Make one list of those that two copies of this folder have signed. Every change does so first
     Join,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let home = args.config.home()?;
+    let folder = args.config.home()?;
+    let home = folder.clone();
     match args.action {
         Action::List => list(&home.config()?),
-        Action::Add { address, cache_mib } => block_on(async {
+        Action::Add { location, cache_mib } => block_on(async {
             let change = Change::begin(home, None).await?;
             let name = Peer::Projection(change.config.roster.next_projection());
-            change.admit(name, (address, cache_mib), Needs::NoMajority).await
+            change.admit(name, (location, cache_mib), Needs::NoMajority).await
         })?,
         Action::Join => block_on(async { Change::begin(home, None).await?.confirm().await })?,
+        Action::Site { name, site, .. } => block_on(labels::set_site(home, name, site))?,
         Action::Remove { name } => {
             block_on(async { Change::begin(home, None).await?.remove(name).await })?
         }
-        Action::Replace { name, address, disk_is_lost } => block_on(async {
+        Action::Replace { name, location, disk_is_lost } => block_on(async {
             let mut change = Change::begin(home, disk_is_lost.then_some(name)).await?;
             let cache_mib = change.config.member(name)?.cache_mib;
             if name.is_log() && !disk_is_lost {
                 change.require_majority_without(name).await?;
             }
             let needs = if disk_is_lost { Needs::NoMajority } else { Needs::Majority };
-            change.admit(name, (address, cache_mib), needs).await
+            change.admit(name, (location, cache_mib), needs).await
         })?,
     }
+    sites::describe(&folder.config()?.roster);
     Ok(())
 }
 
@@ -92,7 +109,8 @@ fn list(config: &Config) {
         let cache = member.cache_mib.map(|mib| format!("{mib} MiB")).unwrap_or_default();
         [name, address, state.into(), member.signing_key.to_string(), cache][..columns].to_vec()
     });
-    let rows: Vec<_> = [heading].into_iter().chain(rows).collect();
+    let mut rows: Vec<_> = [heading].into_iter().chain(rows).collect();
+    sites::add_column(&mut rows, 2, &config.roster);
     say!("{}generation {}", crate::table::render(&rows), config.roster.generation);
 }
 
@@ -277,7 +295,7 @@ impl Change {
     async fn admit(
         mut self,
         name: Peer,
-        (address, cache_mib): (Address, Option<u32>),
+        (Location { address, site }, cache_mib): (Location, Option<u32>),
         needs: Needs,
     ) -> anyhow::Result<()> {
         let mut layout = self.config.clone();
@@ -286,6 +304,10 @@ impl Change {
         if name.is_log() { &mut layout.logs } else { &mut layout.projections }
             .push(address.clone());
         layout.check()?;
+        if site.is_some() {
+            self.require_sites().await?;
+            self.config.roster.sites.set(name, site);
+        }
 
         let is_replaced = self.config.roster.member(name).is_some();
         let (member, keys) = self.authority.draft(name, address.clone())?;
@@ -307,12 +329,14 @@ impl Change {
             say!("into the new one before that starts, or daybook.reads will show a gap.");
         }
         let bundle = bundle::write(&self.home, name, false)?;
+        let site = self.config.roster.sites.of(name);
+        let place = site.map_or(address.to_string(), |site| format!("{address}, in site {site}"));
         if address.is_loopback() {
             let config = self.home.config_path().display();
-            say!("{name} is at {address}. To start it on this machine, run");
+            say!("{name} is at {place}. To start it on this machine, run");
             say!("  daybook node --config {config} --name {name}");
         } else {
-            say!("{name} is at {address}. Unpack {} there, and run", bundle.display());
+            say!("{name} is at {place}. Unpack {} there, and run", bundle.display());
             say!("  daybook node --config cluster.toml --name {name}");
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use daybook_archive::Place;
 use daybook_backup::{Restore, Restored};
-use daybook_cluster::{Address, Home, Layout};
+use daybook_cluster::{Home, Layout, Location};
 use daybook_format::Position;
 use daybook_node::{Founder, HeldHome};
 
@@ -14,6 +14,7 @@ use crate::common::say;
 use crate::init::hand_out;
 use crate::local::{LocalArgs, shared_settings};
 use crate::output::remark;
+use crate::status::sites;
 
 /// Create a new cluster from a backup
 ///
@@ -56,13 +57,13 @@ pub struct Args {
     #[command(flatten)]
     local: LocalArgs,
     /// For separate machines: the addresses of log1, log2...
-    #[arg(long, value_name = "HOST:PORT", num_args = 1.., requires = "projection")]
-    #[arg(conflicts_with_all = ["logs", "projections", "base_port"])]
-    log: Vec<Address>,
+    #[arg(long, value_name = "HOST:PORT[@SITE]", num_args = 1.., requires = "projection")]
+    #[arg(conflicts_with_all = ["logs", "projections", "base_port", "sites"])]
+    log: Vec<Location>,
     /// For separate machines: the addresses of proj1, proj2...
-    #[arg(long, value_name = "HOST:PORT", num_args = 1.., requires = "log")]
-    #[arg(conflicts_with_all = ["logs", "projections", "base_port"])]
-    projection: Vec<Address>,
+    #[arg(long, value_name = "HOST:PORT[@SITE]", num_args = 1.., requires = "log")]
+    #[arg(conflicts_with_all = ["logs", "projections", "base_port", "sites"])]
+    projection: Vec<Location>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -74,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let held = HeldHome::take(&Home::in_folder(&args.local.dir)?, Founder::Restore)?;
     let (place, old) = (Place::open(&args.from)?, Home::of_config(&args.keys)?);
     let failed = || format!("cannot restore {}", args.from.display());
+    let old_sites = old.config().map(|it| it.roster.sites).unwrap_or_default();
     let restore = Restore::prepare(place, old, args.position.map(Position::new), args.new_keys);
     let mut restore = restore.with_context(failed)?;
     (restore.replays, restore.keeps_authority) = (args.replay, args.keep_ca);
@@ -99,7 +101,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let settings = shared_settings(restore.old_settings(), layout.projections.len());
         (layout, settings)
     } else {
-        (Layout { logs: args.log, projections: args.projection }, restore.old_settings())
+        (Layout::new(&args.log, &args.projection), restore.old_settings())
     };
 
     // On separate machines, the others copy the first one's store over the network.
@@ -137,11 +139,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     say!("Keep a copy of the new cluster.toml: a restore of this cluster needs it.");
+    if !old_sites.is_empty() && layout.sites.is_empty() {
+        say!("The old cluster's nodes had sites, and these have none; see `daybook member site`.");
+    }
+    if !old_sites.preferred.is_empty() {
+        say!("No site is preferred for the lead until `daybook lead --prefer` is run again.");
+    }
     if !is_local {
         hand_out(home, &config);
         return Ok(());
     }
     say!("created cluster {} in {}", config.cluster, home.folder().display());
     say!("Start it with\n  daybook up --dir {}", args.local.dir.display());
+    sites::describe(&config.roster);
     Ok(())
 }

@@ -9,8 +9,11 @@ use daybook_evidence::compare::Finding;
 use daybook_node::Survey;
 use daybook_node::advice::{Advice, advise, all_clear, caution};
 use daybook_node::report::{Report, RoleReport};
+use daybook_node::sites::{warnings, with_sites};
 
 use crate::common::{ConfigArg, block_on, say};
+
+pub mod sites;
 
 const POLL_GAP: Duration = Duration::from_millis(100);
 /// A part's entry has the work's name as a key of space 18, after a length of one or two bytes.
@@ -27,7 +30,8 @@ FROM (SELECT position, actor, bytes, position('\x00000012'::bytea IN bytes) AS k
 pub struct Args {
     #[command(flatten)]
     config: ConfigArg,
-    /// Print {"nodes": [...], "archives": [...], "advice": [...], "caution": ...}
+    /// Print {"nodes": [...], "archives": [...], "advice": [...], "caution": ..., "site_warnings": [...],
+    /// "preferred_sites": [...]}
     #[arg(long)]
     json: bool,
     /// First wait up to this long for writes to be taken and for every node to be sound, and fail otherwise
@@ -56,7 +60,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let advice = advise(&survey, config.roster.generation);
     let caution = caution(&survey);
     if args.json {
-        let page = serde_json::json!({ "nodes": survey.nodes, "archives": survey.archives(), "advice": advice, "caution": caution });
+        let page = serde_json::json!({
+            "nodes": with_sites(&survey, &config.roster),
+            "archives": survey.archives(),
+            "advice": advice,
+            "caution": caution,
+            "site_warnings": warnings(&config.roster),
+            "preferred_sites": config.roster.sites.preferred,
+        });
         say!("{page:#}");
     } else {
         say!("{}", crate::table::render(&rows(&survey, &config)));
@@ -71,6 +82,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             say!("{}", all_clear(&survey));
         }
         tell(&advice);
+        sites::describe(&config.roster);
     }
     if args.wait.is_some() && !survey.is_whole() {
         bail!("the cluster is not whole after {patience:?}");
@@ -109,7 +121,9 @@ fn rows(survey: &Survey, config: &Config) -> Vec<Vec<String>> {
             note,
         ]
     });
-    [heading.to_vec()].into_iter().chain(nodes).collect()
+    let mut rows = Vec::from_iter([heading.to_vec()].into_iter().chain(nodes));
+    sites::add_column(&mut rows, 2, &config.roster);
+    rows
 }
 
 fn progress(node: &Report) -> (Option<u64>, String) {

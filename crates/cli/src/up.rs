@@ -10,7 +10,8 @@ use crate::local::{LocalArgs, LocalCluster};
 /// restart it.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  daybook up\n  daybook up --dir /tmp/db --logs 1 --projections 1"
+    after_help = "Examples:\n  daybook up\n  daybook up --dir /tmp/db --logs 1 --projections 1\n  \
+    daybook up --sites east,north,west"
 )]
 pub struct Args {
     #[command(flatten)]

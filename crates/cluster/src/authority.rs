@@ -93,7 +93,8 @@ impl Authority {
         keys.save(home)?;
         let node = layout.nodes().map(|(name, address)| authority.enrol(name, address.clone()));
         let node = node.collect::<Result<_, _>>()?;
-        let mut roster = Roster { generation: 0, signature: Vec::new(), node, retired };
+        let sites = layout.sites.clone();
+        let mut roster = Roster { generation: 0, signature: Vec::new(), node, retired, sites };
         authority.seal(&mut roster)?;
         Ok(Config {
             version: CONFIG_VERSION,
@@ -329,7 +330,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let home = Home::in_folder(folder.path()).unwrap();
         let address = |text: &str| text.parse::<Address>().unwrap();
-        let layout = Layout { logs: vec![address("log:1")], projections: vec![address("app:1")] };
+        let layout = Layout::of_addresses(vec![address("log:1")], vec![address("app:1")]);
         let Config { cluster, roster, .. } = Authority::found(&home, &layout, None).unwrap();
         let member = roster.node.last().unwrap();
         for (owner, file) in [(Peer::Operator, KeyFile::Authority), (member.name, KeyFile::Tls)] {
@@ -373,7 +374,7 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let home = Home::in_folder(folder.path()).unwrap();
             let projections = own.map(|address| address.parse().unwrap()).to_vec();
-            let layout = Layout { logs: vec!["log:1".parse().unwrap()], projections };
+            let layout = Layout::of_addresses(vec!["log:1".parse().unwrap()], projections);
             let Config { cluster, mut roster, .. } =
                 Authority::found(&home, &layout, None).unwrap();
             let authority = Authority::open(&home, cluster).unwrap();

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use daybook_format::{ClusterId, LogId, ProjectionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterError, Member, Peer, PublicKey, Roster};
+use crate::{Address, ClusterError, Location, Member, Peer, PublicKey, Roster, Site, Sites};
 
 pub(crate) const CONFIG_VERSION: u32 = 1;
 pub const MAX_LOGS: usize = 7;
@@ -167,29 +167,58 @@ impl Config {
             let members = self.roster.node.iter().filter(|member| member.name.is_log() == logs);
             members.map(|member| member.address.clone()).collect()
         };
-        Layout { logs: addresses(true), projections: addresses(false) }
+        let sites = self.roster.sites.clone();
+        Layout { logs: addresses(true), projections: addresses(false), sites }
     }
 }
 
-/// Where a cluster's nodes listen.
+/// Where a cluster's nodes listen, and stand.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub logs: Vec<Address>,
     pub projections: Vec<Address>,
+    pub sites: Sites,
 }
 
 impl Layout {
     /// On one machine, projections count up from the base port and log replicas from this far on.
     pub const LOG_PORT_OFFSET: u16 = 100;
 
+    pub fn new(logs: &[Location], projections: &[Location]) -> Self {
+        let addresses = |nodes: &[Location]| nodes.iter().map(|it| it.address.clone()).collect();
+        let layout = Self::of_addresses(addresses(logs), addresses(projections));
+        layout.with_sites(logs.iter().chain(projections).map(|it| it.site.as_ref()))
+    }
+
+    pub fn of_addresses(logs: Vec<Address>, projections: Vec<Address>) -> Self {
+        Self { logs, projections, sites: Sites::default() }
+    }
+
+    /// Deals the nodes out to these sites: the log replicas in even blocks, such as two, two and one,
+    /// and the projections in turn.
+    pub fn spread_over(self, sites: &[Site]) -> Self {
+        let (logs, projections) = (self.logs.len(), self.projections.len());
+        let block = |(place, site)| {
+            std::iter::repeat_n(site, (logs + sites.len() - 1 - place) / sites.len())
+        };
+        let of_logs = sites.iter().enumerate().flat_map(block);
+        self.with_sites(of_logs.chain(sites.iter().cycle().take(projections)).map(Some))
+    }
+
+    /// `sites` are in the order of [`Self::nodes`].
+    fn with_sites<'a>(mut self, sites: impl Iterator<Item = Option<&'a Site>>) -> Self {
+        let labels =
+            self.nodes().zip(sites).filter_map(|((name, _), site)| Some((name, site?.clone())));
+        self.sites.node = labels.collect();
+        self
+    }
+
     pub fn loopback(logs: usize, projections: usize, base_port: u16) -> Result<Self, ClusterError> {
         check_counts(logs, projections)?;
         require((1..=u16::MAX - 199).contains(&base_port), "the base port must be 1 to 65336")?;
         let from = |first: u16, count| (first..).take(count).map(Address::loopback).collect();
-        Ok(Self {
-            logs: from(base_port + Self::LOG_PORT_OFFSET, logs),
-            projections: from(base_port, projections),
-        })
+        let logs = from(base_port + Self::LOG_PORT_OFFSET, logs);
+        Ok(Self::of_addresses(logs, from(base_port, projections)))
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = &Address> {

@@ -20,6 +20,7 @@ mod peer;
 mod revoked;
 mod roster;
 mod secret;
+mod sites;
 mod tls;
 
 pub use address::Address;
@@ -34,4 +35,5 @@ pub use network::{Event, Lane, Network, Traffic};
 pub use peer::Peer;
 pub use roster::Roster;
 pub use secret::{PublicKey, Secret};
+pub use sites::{Location, Site, Sites};
 pub use tls::Credentials;

@@ -7,13 +7,16 @@
 //! Two copies of the operator's folder can sign *rival* lists, neither made from the other. A node
 //! then refuses the keys that either revokes, until the operator signs their [`Roster::join`].
 
-use daybook_format::{ClusterId, LogId, ProjectionId};
-use serde::{Deserialize, Serialize};
+use std::fmt;
 
-use crate::{Member, Peer, PublicKey, Secret};
+use daybook_format::{ClusterId, LogId, ProjectionId};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Member, Peer, PublicKey, Secret, Sites};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Roster {
     /// Rises with each change.
     pub generation: u64,
@@ -24,6 +27,8 @@ pub struct Roster {
     /// Former members. Their keys open no connection, but what they signed still verifies.
     #[serde(default)]
     pub retired: Vec<Member>,
+    #[serde(default, skip_serializing_if = "Sites::is_empty")]
+    pub sites: Sites,
 }
 
 impl Roster {
@@ -82,6 +87,7 @@ impl Roster {
 
     /// Takes in a rival's changes, so that once it is sealed it follows both. Every revocation
     /// and removal stands. Where both have given one name a new key, this list's is kept.
+    /// So are its sites and its preference, where it has them.
     pub fn join(&mut self, rival: &Self) {
         let has_removed = |list: &Self, name: Peer| {
             list.member(name).is_none() && list.retired.iter().any(|it| it.name == name)
@@ -101,6 +107,15 @@ impl Roster {
             if is_out { &mut self.retired } else { &mut self.node }.push(member.clone());
         }
         self.node.sort_by_key(|member| member.name);
+        // A label belongs to a machine, so it comes from a list that has the key which was kept.
+        let site = |member: &Member| {
+            let mut holders = [&ours, rival].into_iter().filter(|it| it.node.contains(member));
+            Some((member.name, holders.find_map(|it| it.sites.of(member.name))?.clone()))
+        };
+        self.sites.node = self.node.iter().filter_map(site).collect();
+        if self.sites.preferred.is_empty() {
+            self.sites.preferred = rival.sites.preferred.clone();
+        }
     }
 
     /// Whether it is `earlier`, or could have been made from it.
@@ -136,6 +151,7 @@ impl Roster {
     /// Makes this the next generation.
     pub(crate) fn seal(&mut self, cluster: ClusterId, operator: &Secret) {
         self.generation += 1;
+        self.sites.keep_to(|name| self.node.iter().any(|member| member.name == name));
         self.signature = operator.sign(&self.signed_bytes(cluster));
     }
 
@@ -145,6 +161,63 @@ impl Roster {
 
     fn signed_bytes(&self, cluster: ClusterId) -> Vec<u8> {
         let signed = ("daybook roster 1", cluster, self.generation, &self.node, &self.retired);
-        postcard::to_stdvec(&signed).expect("a roster encodes")
+        let bytes = match self.sites.is_empty() {
+            true => postcard::to_stdvec(&signed),
+            false => postcard::to_stdvec(&("daybook roster with sites", signed, &self.sites)),
+        };
+        bytes.expect("a roster encodes")
+    }
+}
+
+/// As a roster is sent, it names no fields, and one without sites must stay as 0.6.0 reads it. So one
+/// with sites begins with this, which no sealed roster has as its generation, and with those.
+const HAS_SITES: u64 = 0;
+
+impl Serialize for Roster {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        let Self { generation, signature, node, retired, sites } = self;
+        let plain = (generation, hex::encode(signature), node, retired);
+        match sites.is_empty() && *generation != HAS_SITES {
+            true => plain.serialize(serializer),
+            false => (HAS_SITES, sites, plain).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Roster {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        deserializer.deserialize_tuple(SentRoster::MOST_FIELDS, SentRoster)
+    }
+}
+
+struct SentRoster;
+
+impl SentRoster {
+    const MOST_FIELDS: usize = 3;
+}
+
+impl<'de> Visitor<'de> for SentRoster {
+    type Value = Roster;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a roster")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Roster, A::Error> {
+        let short = || Error::custom("the roster is cut short");
+        let (sites, generation) = match fields.next_element()?.ok_or_else(short)? {
+            HAS_SITES => fields.next_element()?.ok_or_else(short)?,
+            generation => (Sites::default(), generation),
+        };
+        let (signature, node, retired): (String, _, _) =
+            fields.next_element()?.ok_or_else(short)?;
+        let signature = hex::decode(signature).map_err(Error::custom)?;
+        Ok(Roster { generation, signature, node, retired, sites })
     }
 }

@@ -29,7 +29,7 @@ impl Pair {
     async fn new() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let logs: Vec<Address> = vec![listener.local_addr().unwrap().to_string().parse().unwrap()];
-        let layout = Layout { logs, projections: vec!["never-dialled.invalid:1".parse().unwrap()] };
+        let layout = Layout::of_addresses(logs, vec!["never-dialled.invalid:1".parse().unwrap()]);
         let _folder = tempfile::tempdir().unwrap();
         let home = Home::in_folder(_folder.path()).unwrap();
         let config = Authority::found(&home, &layout, None).unwrap();

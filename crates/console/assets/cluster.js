@@ -8,6 +8,7 @@ import { box, el, grouped, problem } from "./dom.js";
  * @typedef {object} Report
  * @property {string} name
  * @property {"log" | "projection"} role
+ * @property {string | null} site
  * @property {string} state
  * @property {string | null} problem
  * @property {boolean} [leader]
@@ -20,6 +21,8 @@ import { box, el, grouped, problem } from "./dom.js";
  * @property {Report[]} nodes
  * @property {{wrong: string, remedy: string}[]} advice
  * @property {string} all_clear
+ * @property {{wrong: string, remedy: string}[]} site_warnings
+ * @property {string | null} preference
  * @property {Server} server
  */
 /**
@@ -130,7 +133,7 @@ function prose(text) {
  * @param {number} commit
  * @param {number | null} rate
  */
-function overview({ nodes, advice, all_clear }, commit, rate) {
+function overview({ nodes, advice, all_clear, site_warnings, preference }, commit, rate) {
   const logs = nodes.filter(({ role }) => role === "log");
   const projections = nodes.filter(({ role }) => role === "projection");
   /** @param {Report[]} some */
@@ -141,11 +144,11 @@ function overview({ nodes, advice, all_clear }, commit, rate) {
    * @param {string} figure
    */
   const tile = (label, figure) => box("card tile", box("note", label), el("b", {}, figure));
-  const warnings = advice.map(({ wrong, remedy }) =>
-    box("advice", el("b", {}, wrong), prose(remedy)),
-  );
+  /** @param {{wrong: string, remedy: string}} advice */
+  const warning = ({ wrong, remedy }) => box("advice", el("b", {}, wrong), prose(remedy));
   return [
-    ...(warnings.length > 0 ? warnings : [box("advice well", all_clear)]),
+    ...(advice.length > 0 ? advice.map(warning) : [box("advice well", all_clear)]),
+    ...site_warnings.map(warning),
     box(
       "tiles",
       tile("Commit position", commit ? grouped(commit) : "unknown"),
@@ -154,6 +157,7 @@ function overview({ nodes, advice, all_clear }, commit, rate) {
       tile("Projections serving", serving(projections)),
     ),
     box("nodes", group("Log replicas", logs, commit), group("Projections", projections, commit)),
+    ...(preference ? [box("note", preference)] : []),
   ];
 }
 
@@ -168,6 +172,7 @@ function group(title, nodes, commit) {
    * @param {string} text
    */
   const figure = (tag, text) => el(tag, { className: "number" }, text);
+  const hasSites = nodes.some(({ site }) => site);
   const rows = nodes.map((node) => {
     const position = node.commit_position ?? node.replayed_position ?? null;
     const age = node.staleness_ms == null ? "" : `current ${grouped(node.staleness_ms)} ms ago`;
@@ -175,13 +180,14 @@ function group(title, nodes, commit) {
       "tr",
       {},
       el("td", {}, el("b", {}, node.name)),
+      hasSites && el("td", {}, node.site ?? ""),
       el("td", {}, el("span", { className: `badge ${node.state}` }, node.state)),
       figure("td", position === null ? "" : grouped(position)),
       figure("td", position === null || !commit ? "" : grouped(Math.max(0, commit - position))),
       el("td", { className: "note" }, node.problem ?? (node.leader ? "leader" : age)),
     );
   });
-  const names = [el("th", {}, "Node"), el("th", {}, "State")];
+  const names = [el("th", {}, "Node"), hasSites && el("th", {}, "Site"), el("th", {}, "State")];
   const heading = [
     ...names,
     figure("th", "Position"),

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::advice::{advise, all_clear, start_command};
-use crate::{Node, Survey, cosign};
+use crate::{Node, Survey, cosign, sites};
 
 /// Beyond the time that the query itself may take.
 const COSIGN_MARGIN: Duration = Duration::from_secs(30);
@@ -32,7 +32,14 @@ impl Surroundings for Outlook {
             .map(|it| json!({ "name": it.name, "address": it.address.to_string() }));
         let server =
             json!({ "name": me, "start": start_command(me), "others": Vec::from_iter(others) });
-        json!({ "advice": advice, "all_clear": all_clear, "nodes": survey.nodes, "server": server })
+        json!({
+            "advice": advice,
+            "all_clear": all_clear,
+            "site_warnings": sites::warnings(&roster),
+            "preference": sites::preference(&roster),
+            "nodes": sites::with_sites(&survey, &roster),
+            "server": server,
+        })
     }
 
     fn peers(&self) -> Vec<String> {

@@ -32,6 +32,7 @@ mod projection_driver;
 mod prover;
 mod remote_log;
 pub mod report;
+pub mod sites;
 mod slice;
 mod sniff;
 pub mod survey;

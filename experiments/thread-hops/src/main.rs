@@ -98,7 +98,7 @@ fn measure(core: Core, bytes: usize, count: usize) {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let logs = vec![Address::loopback(listener.local_addr().unwrap().port())];
-    let layout = Layout { logs, projections: vec!["never-dialled.invalid:1".parse().unwrap()] };
+    let layout = Layout::of_addresses(logs, vec!["never-dialled.invalid:1".parse().unwrap()]);
     let folder = tempfile::tempdir().unwrap();
     let home = Home::in_folder(folder.path()).unwrap();
     home.save_config(&Authority::found(&home, &layout, None).unwrap()).unwrap();

@@ -1,17 +1,19 @@
 //! Creating or reopening the folder of a cluster on one machine.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use daybook_cluster::{
-    Address, Authority, CERTIFICATE_DAYS, Config, Home, Layout, Membership, Peer, Settings,
+    Address, Authority, CERTIFICATE_DAYS, Config, Home, Layout, Membership, Peer, Settings, Site,
 };
 use daybook_node::HeldHome;
 use daybook_node::advice::RENEW_WITHIN_SECONDS;
 
 use crate::common::DEFAULT_DIR;
+use crate::status::sites;
 
 const DEFAULT_LOGS: usize = 5;
 const DEFAULT_PROJECTIONS: usize = 12;
@@ -33,6 +35,10 @@ pub struct LocalArgs {
     /// first free ports above it]
     #[arg(long, value_name = "N")]
     pub base_port: Option<u16>,
+    /// Deal a new cluster's nodes out to these sites: five log replicas as two, two and one, and the
+    /// projections in turn. It adds no delay between them
+    #[arg(long, value_name = "SITE,...", value_delimiter = ',')]
+    pub sites: Vec<Site>,
 }
 
 impl LocalArgs {
@@ -40,10 +46,11 @@ impl LocalArgs {
     pub fn layout(&self) -> anyhow::Result<Layout> {
         let logs = self.logs.unwrap_or(DEFAULT_LOGS);
         let projections = self.projections.unwrap_or(DEFAULT_PROJECTIONS);
+        sites::require_distinct(&self.sites)?;
         let mut others = (FIRST_BASE_PORT..32_000).step_by(PORTS_PER_CLUSTER).skip(1);
         let mut base = self.base_port.unwrap_or(FIRST_BASE_PORT);
         loop {
-            let layout = Layout::loopback(logs, projections, base)?;
+            let layout = Layout::loopback(logs, projections, base)?.spread_over(&self.sites);
             let Err(taken) = check_free(&layout) else { return Ok(layout) };
             base = others.next().filter(|_| self.base_port.is_none()).ok_or(taken)?;
         }
@@ -68,6 +75,14 @@ impl LocalArgs {
                 && self.projections.is_none_or(|n| n == projections),
             "the cluster in {dir} has {logs} log replicas and {projections} projections; leave \
              out --logs and --projections, or change its members with `daybook member`"
+        );
+        ensure!(
+            self.sites.is_empty()
+                || BTreeSet::from_iter(&self.sites)
+                    .is_superset(&layout.sites.node.values().collect())
+                    && !layout.sites.is_empty(),
+            "the cluster in {dir} was not made with those sites; leave out --sites, or change \
+             them with `daybook member site`"
         );
         ensure!(
             layout.addresses().all(Address::is_loopback),

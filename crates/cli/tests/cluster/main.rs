@@ -25,6 +25,7 @@ mod output;
 mod questions;
 mod read_log;
 mod revocations;
+mod sites;
 mod slips;
 mod snapshots;
 mod stored;

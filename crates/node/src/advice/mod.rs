@@ -90,7 +90,7 @@ fn compared_up_to(survey: &Survey) -> Option<u64> {
     agreed.clone().min().filter(|_| agreed.count() > 1)
 }
 
-fn list(names: &[Peer]) -> String {
+pub(crate) fn list(names: &[Peer]) -> String {
     match names {
         [rest @ .., last] if !rest.is_empty() => {
             let rest: Vec<_> = rest.iter().map(Peer::to_string).collect();

@@ -17,13 +17,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_archive::tail::Watch;
-use daybook_cluster::{Event, KeyFile, Membership, Network, Peer};
+use daybook_cluster::{Event, KeyFile, Membership, Network, Peer, Roster};
 use daybook_disk::Disk;
 use daybook_format::protocol::{Answer, LONGEST_DRAIN, OWN_WAIT_LIMIT, Query};
 use daybook_format::{LogId, Position, ProjectionId};
 use daybook_log::{ClientId, Config, Drained, Input, Replica, Role, Status, Trouble};
 use daybook_proof::{Name, NoteKey};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::driver::{Condition, Driver};
@@ -83,6 +83,7 @@ impl LogHandle {
         trimming
             .start(|| own_log(&inbox), move |trim| orders.leave(Arrival::Input(Input::Trim(trim))));
         tokio::spawn(inbox.clone().receive(events));
+        tokio::spawn(follow_preference(membership.watch_roster(), inbox.clone()));
         let driver =
             async { Err(NodeError::Log(failed.await.expect("the core is never dropped"))) };
         Ok((
@@ -205,6 +206,15 @@ impl LogHandle {
         }
         // The last messages are written when their connections' tasks next run.
         sleep(Duration::from_millis(1)).await;
+    }
+}
+
+async fn follow_preference(mut rosters: watch::Receiver<Arc<Roster>>, inbox: Arc<Inbox>) {
+    rosters.mark_changed();
+    while rosters.changed().await.is_ok() {
+        let ranks = crate::sites::ranks(&rosters.borrow_and_update());
+        let orderer = inbox.orderer.get().expect("it has started");
+        tokio::task::block_in_place(|| orderer.lock().replica.prefer(ranks));
     }
 }
 
