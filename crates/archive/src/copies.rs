@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 
 use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::{ClusterId, Hash, Position, Tip};
-use daybook_proof::{Entries, EntriesError, PublicKeys};
+use daybook_proof::{Entries, EntriesError, Kept, PublicKeys};
 
 use crate::{Archive, Log, Objects};
 
@@ -22,6 +23,21 @@ impl<'a, L, I: Iterator> Copies<'a, L, I> {
     }
 }
 
+impl<L: Log, O: Objects + Sync, I: Iterator<Item = Archive<O>>> Copies<'_, L, I> {
+    fn ask_others<T>(&self, read: impl Fn(&Archive<O>) -> Option<T>) -> Option<T> {
+        let mut others = self.others.borrow_mut();
+        loop {
+            match Some(others.peek()?)
+                .filter(|it| it.cluster() == self.log.cluster())
+                .and_then(&read)
+            {
+                None => others.next(),
+                found => return found,
+            };
+        }
+    }
+}
+
 impl<L: Log, O: Objects + Sync, I: Iterator<Item = Archive<O>>> Log for Copies<'_, L, I> {
     fn cluster(&self) -> ClusterId {
         self.log.cluster()
@@ -32,19 +48,24 @@ impl<L: Log, O: Objects + Sync, I: Iterator<Item = Archive<O>>> Log for Copies<'
     }
 
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
-        let from_others = || {
-            let mut others = self.others.borrow_mut();
-            loop {
-                let other = others.peek()?;
-                match (other.cluster() == self.cluster()).then(|| other.read(after, last)) {
-                    Some(Ok(stretch)) => return Some(stretch),
-                    _ => others.next(),
-                };
-            }
+        let read = |other: &Archive<O>| {
+            other.believe(self.log.cut());
+            Kept::of(other.read(after, last)).ok()
         };
-        match from_others() {
-            Some(stretch) => Ok(stretch),
+        match self.ask_others(read) {
+            Some(kept) => kept.into_entries(),
             None => self.log.entries(after, last).await,
+        }
+    }
+
+    fn cut(&self) -> Option<LoggedCut> {
+        self.log.cut()
+    }
+
+    async fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        match self.ask_others(|other| other.base_piece((cut, None), number).ok()) {
+            Some(piece) => Ok(piece),
+            None => self.log.base_piece(cut, number).await,
         }
     }
 

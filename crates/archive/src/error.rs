@@ -90,6 +90,21 @@ pub enum ArchiveError {
     #[error("there is no key to encrypt with; run this where keys/operator/ is whole")]
     Keyless,
 
+    #[error("the log has made no cut, so nothing may be destroyed")]
+    NoCut,
+
+    #[error("the cluster has only the hash of entry {0}, and no cut that far is known; try again")]
+    UnknownCut(Position),
+
+    #[error("a piece that was given for the base at position {0} is not of that base")]
+    OtherBase(Position),
+
+    #[error(
+        "the entries up to position {cut} were destroyed by entry {entry}, so it has no state at \
+         position {requested}; choose {cut} or later"
+    )]
+    BelowCut { requested: Position, cut: Position, entry: Position },
+
     #[error("it holds positions 1 to {last}, and not {requested}")]
     Outside { requested: Position, last: Position },
 }
@@ -131,6 +146,10 @@ pub enum Damage {
     Unvouched,
     #[error("starts inside another part, and is not a sound one; no restore needs it")]
     Stray,
+    #[error("has only the hashes of entries that no cut in the log has destroyed")]
+    Uncovered,
+    #[error("names a cut that the archived entries do not make")]
+    Unlogged,
 }
 
 impl Damage {

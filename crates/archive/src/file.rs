@@ -13,6 +13,8 @@ const SUMMED_FROM: usize = MARK.len() + 8;
 const CONTENT_FROM: usize = SUMMED_FROM + 1;
 /// Versions 1 and 2, of the releases up to 0.4.0, have no parity and no encryption.
 const VERSION: u8 = 3;
+/// That of the files which only a cut brings about. Earlier releases refuse them by it.
+const CUT_VERSION: u8 = 4;
 
 pub const HEAD: &str = "head";
 /// Says how far the checking of old parts has got. An archive is whole without it.
@@ -38,6 +40,25 @@ pub enum Kind {
     Checked = 3,
     Small = 4,
     Piece = 5,
+    /// A part with leaves in place of some entries. Whatever reads a part reads this too.
+    Hollow = 6,
+    BasePiece = 7,
+    Cut = 8,
+}
+
+impl Kind {
+    /// It follows from the content, so that parity can restore it.
+    fn version(kind: u8) -> u8 {
+        if kind >= Self::Hollow as u8 { CUT_VERSION } else { VERSION }
+    }
+
+    /// What follows the kind in a file's content, if it is of this kind and has that kind's version.
+    fn strip(self, version: u8, content: &[u8]) -> Option<&[u8]> {
+        let (&kind, rest) = content.split_first()?;
+        let is_meant =
+            kind == self as u8 || (kind, self as u8) == (Self::Hollow as u8, Self::Part as u8);
+        (is_meant && version == Self::version(kind)).then_some(rest)
+    }
 }
 
 pub fn encode(kind: Kind, header: &impl Serialize, body: &[Vec<u8>]) -> Bytes {
@@ -57,6 +78,7 @@ pub fn encoded_bytes(header: &impl Serialize, body_bytes: usize) -> usize {
 fn envelop(fill: impl FnOnce(&mut Vec<u8>)) -> Bytes {
     let mut bytes = [MARK, &[0; 8], &[VERSION]].concat();
     fill(&mut bytes);
+    bytes[SUMMED_FROM] = Kind::version(bytes[CONTENT_FROM]);
     parity::protect(&mut bytes, CONTENT_FROM);
     summed(bytes)
 }
@@ -85,7 +107,7 @@ fn mend(bytes: &[u8]) -> Option<Bytes> {
 
 /// The header at the start of a file that has not been checked, and where its body begins.
 pub fn peek<H: DeserializeOwned>(start: &[u8], kind: Kind) -> Option<(H, usize)> {
-    let content = start.get(SUMMED_FROM..)?.strip_prefix(&[VERSION, kind as u8])?;
+    let content = kind.strip(*start.get(SUMMED_FROM)?, &start[CONTENT_FROM..])?;
     postcard::take_from_bytes(content).ok().map(|(header, body)| (header, start.len() - body.len()))
 }
 
@@ -111,7 +133,7 @@ impl File {
         let bytes = if is_decayed { mend(&read) } else { Some(read) };
         let bytes = bytes.ok_or_else(|| Damage::Unreadable.of(name))?;
         match bytes[SUMMED_FROM] {
-            1..=VERSION => Ok(Self { name: name.into(), bytes, is_decayed }),
+            1..=CUT_VERSION => Ok(Self { name: name.into(), bytes, is_decayed }),
             version => Err(ArchiveError::UnknownVersion { file: name.into(), version }),
         }
     }
@@ -121,12 +143,16 @@ impl File {
         self.bytes[SUMMED_FROM] < VERSION
     }
 
+    pub fn is_hollow(&self) -> bool {
+        !self.is_plain() && self.bytes.get(CONTENT_FROM) == Some(&(Kind::Hollow as u8))
+    }
+
     /// The header, and what follows it.
     pub fn decode<H: DeserializeOwned>(&self, kind: Kind) -> Result<(H, Bytes), ArchiveError> {
         let rest = &self.bytes[CONTENT_FROM..];
         let content = match self.is_plain() {
             true => Some(rest),
-            false => parity::content(rest).and_then(|it| it.strip_prefix(&[kind as u8])),
+            false => parity::content(rest).and_then(|it| kind.strip(self.bytes[SUMMED_FROM], it)),
         };
         let decoded = content.and_then(|it| postcard::take_from_bytes(it).ok());
         let (header, body) = decoded.ok_or_else(|| Damage::Unreadable.of(&self.name))?;

@@ -12,8 +12,10 @@
 
 #![allow(async_fn_in_trait, reason = "no future here is sent to another thread")]
 
+mod blocks;
 pub mod bucket;
 mod copies;
+mod cut;
 mod deadline;
 mod error;
 mod file;
@@ -39,6 +41,7 @@ mod upload;
 mod write;
 
 pub use copies::Copies;
+pub use cut::{Ensured, StoredBase};
 pub use error::{ArchiveError, Damage};
 pub use head::claim;
 pub use join::{Join, Joined};

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 
 use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::{Entries, EntriesError, PublicKeys};
 use parking_lot::Mutex;
@@ -47,6 +48,8 @@ pub struct Archive<O = Place> {
     strays: Mutex<BTreeSet<Position>>,
     /// The files that have been read by their parity.
     decayed: Mutex<BTreeSet<String>>,
+    /// The cut that it has been found to rest on.
+    cut: Mutex<Option<LoggedCut>>,
 }
 
 impl<O: Objects + Sync> Archive<O> {
@@ -70,6 +73,7 @@ impl<O: Objects + Sync> Archive<O> {
             strays: Mutex::default(),
             recent: Mutex::default(),
             audited: Mutex::default(),
+            cut: Mutex::default(),
             objects,
             keys,
             head,
@@ -87,6 +91,10 @@ impl<O: Objects + Sync> Archive<O> {
 
     pub(crate) fn keys(&self) -> &Keyring {
         &self.keys
+    }
+
+    pub(crate) fn known_cut(&self) -> &Mutex<Option<LoggedCut>> {
+        &self.cut
     }
 
     /// What is wrong with the head, if it cannot be read. Later parts may then be lost unnoticed.
@@ -224,9 +232,55 @@ impl<O: Objects + Sync> Archive<O> {
     }
 
     fn fetch(&self, after: Position) -> Result<Arc<Part>, ArchiveError> {
-        let mut part = self.covering(after, |stored| Part::open(stored, &self.keys))?;
+        let mut part = self.covering(after, |stored| {
+            let cut = match stored.hollow_to() {
+                Position::ORIGIN => None,
+                hollow_to => self.cut_reaching(hollow_to)?,
+            };
+            Part::open(stored, &self.keys, LoggedCut::reach(cut))
+        })?;
         part.skip_to(after);
         Ok(Arc::new(part))
+    }
+
+    /// Where the last known part that begins by `position` starts.
+    fn likely_start(&self, position: Position) -> Option<Position> {
+        let listed = self.listed.range(..position).next_back().map(|(&after, _)| after);
+        listed.max(self.small.lock().range(..position).next_back().map(|it| *it.0))
+    }
+
+    /// The part that holds `position`, out of turn, and on the assumption of a cut at `cut`. `None` if
+    /// the archive ends before it.
+    pub(crate) fn seek(
+        &self,
+        position: Position,
+        cut: Position,
+    ) -> Result<Option<Part>, ArchiveError> {
+        let mut after = self.likely_start(position).unwrap_or_default();
+        loop {
+            match self.covering(after, |stored| Part::open(stored, &self.keys, cut)) {
+                Ok(part) if part.header.after.position >= position => return Ok(Some(part)),
+                Ok(part) => after = part.header.after.position,
+                Err(error) if error.is_loss() && position > self.head.reached.position => {
+                    return Ok(None);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Shows that a checkpoint which `keys` signed vouches for the entry at `position`. It reads only
+    /// the parts around that, and is no part of the checking in order.
+    pub fn check_signed(&self, position: Position, keys: &PublicKeys) -> Result<(), ArchiveError> {
+        let audited = std::mem::take(&mut *self.audited.lock());
+        let check = || {
+            self.skip_to(position.previous(), keys)?;
+            self.check_to(position)?;
+            self.holding(position)?.header.check_signature(keys)
+        };
+        let outcome = check();
+        *self.audited.lock() = audited;
+        outcome
     }
 
     /// The part whose entries follow `after`.
@@ -376,9 +430,14 @@ impl<O: Objects + Sync> Archive<O> {
         last: Position,
         keys: Option<&PublicKeys>,
     ) -> Result<(), ArchiveError> {
-        let mut tip = Tip::ORIGIN;
+        let (mut tip, mut cut) = (Tip::ORIGIN, Position::ORIGIN);
         while tip.position < last {
-            let Stored { header, file, .. } = self.covering(tip.position, Ok)?;
+            let stored = self.covering(tip.position, Ok)?;
+            if stored.hollow_to() > cut {
+                cut = LoggedCut::reach(self.claimed_cut()?);
+            }
+            stored.check_covered(cut)?;
+            let Stored { header, file, .. } = stored;
             if header.before.position == tip.position && header.before != tip {
                 return Err(Damage::Unjoined.of(file.name));
             }
@@ -391,8 +450,7 @@ impl<O: Objects + Sync> Archive<O> {
 
     /// The part that holds `position`, which must be from 1 to the last.
     pub fn holding(&self, position: Position) -> Result<Arc<Part>, ArchiveError> {
-        let listed = self.listed.range(..position).next_back().map(|(&after, _)| after);
-        let listed = listed.max(self.small.lock().range(..position).next_back().map(|it| *it.0));
+        let listed = self.likely_start(position);
         let start = match self.recent.lock().as_ref().map(|part| &part.header) {
             Some(it) if it.after.position < position => listed.max(Some(it.after.position)),
             Some(it) if it.before.position < position => Some(it.before.position),
@@ -414,9 +472,21 @@ impl Archive {
     }
 }
 
+fn unreadable(error: ArchiveError) -> EntriesError {
+    EntriesError::Unreadable(error.to_string())
+}
+
 impl<O: Objects + Sync> Entries for Archive<O> {
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
         let part = self.holding(after.next().min(last).max(Position::ORIGIN.next()));
-        Ok(part.map_err(|error| EntriesError::Unreadable(error.to_string()))?.read(after, last))
+        part.map_err(unreadable)?.kept(after, last).into_entries()
+    }
+
+    fn cut(&self) -> Result<Option<LoggedCut>, EntriesError> {
+        Archive::cut(self).map_err(unreadable)
+    }
+
+    fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        Archive::base_piece(self, (cut, None), number).map_err(unreadable)
     }
 }

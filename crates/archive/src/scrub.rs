@@ -10,6 +10,7 @@ use std::time::Duration;
 use daybook_format::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::cut::BaseScrub;
 use crate::file::{self, CHECKED, HEAD, Kind, part_after, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
@@ -71,6 +72,9 @@ pub struct Checked {
     pub read_bytes: u64,
     /// The files that are sound again, with what was wrong.
     pub mended: Vec<(String, Damage)>,
+    /// The parts that still have entries from below the cut that the archive rests on. A write that
+    /// arrives late can bring one back.
+    pub full_parts: Vec<String>,
 }
 
 /// Which parts a step reads, besides the newest that have been touched.
@@ -86,6 +90,7 @@ pub enum Extent {
 
 pub struct Scrub<'a, O, L> {
     writer: &'a Writer<'a, O, L>,
+    base: BaseScrub<'a, O, L>,
     pub(crate) extent: Extent,
     /// Is told of each lost part before it is written again, which may take minutes.
     pub(crate) on_loss: &'a dyn Fn(ArchiveError),
@@ -94,7 +99,13 @@ pub struct Scrub<'a, O, L> {
 
 impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
     pub fn new(writer: &'a Writer<'a, O, L>, extent: Extent) -> Self {
-        Self { writer, extent, on_loss: &drop, checked: Checked::default() }
+        Self {
+            writer,
+            base: BaseScrub::new(writer),
+            extent,
+            on_loss: &drop,
+            checked: Checked::default(),
+        }
     }
 
     /// Reads the newest parts that have been touched, and those of its [`Extent`]. Damage that
@@ -103,6 +114,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
     /// The caller has itself just read back the parts after `fresh`.
     pub async fn step(&mut self, now: Duration, fresh: Position) -> Result<(), ArchiveError> {
         let objects = self.writer.objects;
+        self.base.forget();
         let (head, damage) = Head::open(objects, self.writer.log.cluster()).await?;
         self.checked.mended.extend(damage.map(|damage| (HEAD.into(), damage)));
         let noted = match objects::read(objects, CHECKED, |it| it.decode(Kind::Checked)).await {
@@ -214,20 +226,27 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
                     Some(end) => end,
                     None => self.writer.end_at(after).await?,
                 };
-                if start.tip.position > after {
-                    return Ok(end.insert(start).tip.position);
-                }
-                let rewritten = self.rewrite(head, start, damage).await;
+                let rewritten = match start.tip.position > after {
+                    true => Ok(start),
+                    false => self.rewrite(head, start, damage).await,
+                };
                 let rewritten = rewritten.map_err(|cause| ArchiveError::Unmended {
                     file: part_name(after),
                     damage,
                     cause: cause.into(),
                 })?;
-                return Ok(end.insert(rewritten).tip.position);
+                let reached = end.insert(rewritten).tip.position;
+                self.base.check(after..reached, Position::ORIGIN, &mut self.checked).await?;
+                return Ok(reached);
             }
             part => part?,
         };
         end.as_mut().map(|end| end.pass(&part)).transpose()?;
+        let span = after..part.header.after.position;
+        self.base.check(span, part.hollow_to, &mut self.checked).await?;
+        if part.has_destroyed_entries(self.base.reach()) {
+            self.checked.full_parts.push(part.file.name.clone());
+        }
         if part.file.is_decayed {
             self.writer.replace(&part.file.name, &part.file.bytes).await?;
             self.checked.mended.push((part.file.name, Damage::Decayed));

@@ -1,12 +1,12 @@
 //! A part as it is stored: a header that anyone can check, and sections that need the key.
 
 use bytes::Bytes;
-use daybook_format::protocol::Stretch;
 use daybook_format::{Batch, ClusterId, Hash, MAX_BODY_BYTES, Position, Tip};
-use daybook_proof::{Checkpoint, Frontier, Name, PublicKeys};
+use daybook_proof::{Checkpoint, Frontier, Kept, Name, PublicKeys};
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Decompressor;
 
+use crate::blocks::is_destroyed;
 use crate::file::{self, File, Kind, part_name};
 use crate::keys::{Lock, TAG_BYTES};
 use crate::{ArchiveError, Damage, KeyId, Keyring, Objects, PART_BYTES, objects};
@@ -76,18 +76,26 @@ pub(crate) struct Section {
     pub bytes: u32,
 }
 
-/// The kind of a section that holds the entries since the last of its kind.
+/// The kind of a section that holds the entries since the last of these two kinds.
 pub(crate) const BLOCK: u8 = 0;
+/// The kind that holds only their leaves. Only a hollow part has it.
+pub(crate) const LEAVES: u8 = 1;
 
-/// A block's entries, whose length it takes off `room`.
-pub(crate) fn unpack(
+/// What a section of one of those kinds holds.
+pub enum Content {
+    Entries(Batch),
+    Leaves(Vec<Hash>),
+}
+
+/// One zstd frame's content, whose length it takes off `room`.
+pub(crate) fn decompress(
     with: &mut Decompressor<'_>,
     packed: &[u8],
     room: &mut usize,
-) -> Option<Batch> {
+) -> Option<Vec<u8>> {
     let size = zstd::zstd_safe::get_frame_content_size(packed).ok()??.try_into().ok()?;
     *room = room.checked_sub(size)?;
-    with.decompress(packed, size).ok().map(|entries| Batch::new(entries.into()))
+    with.decompress(packed, size).ok()
 }
 
 impl Header {
@@ -98,16 +106,23 @@ impl Header {
     }
 
     /// The file that holds `blocks`, which go from `before` to `after`. It needs a key.
-    pub(crate) fn encode(&self, kind: Kind, blocks: &[Stretch], keys: &Keyring) -> Option<Bytes> {
+    pub(crate) fn encode(&self, kind: Kind, blocks: &[Kept], keys: &Keyring) -> Option<Bytes> {
         let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("it is a level");
-        let pack = |block: &Stretch| compressor.compress(block.entries.bytes());
+        let pack = |block: &Kept| match block {
+            Kept::Entries(stretch) => compressor.compress(stretch.entries.bytes()),
+            Kept::Leaves(leaves) => {
+                compressor.compress(&Vec::from_iter(leaves.hashes.iter().flat_map(|it| it.0)))
+            }
+        };
         let mut body: Vec<_> =
             blocks.iter().map(pack).map(|it| it.expect("there is room")).collect();
-        let section = |(block, packed): (&Stretch, &Vec<u8>)| {
+        let section = |(block, packed): (&Kept, &Vec<u8>)| {
             let bytes = u32::try_from(packed.len() + TAG_BYTES).expect("an entry has a limit");
-            Section { kind: BLOCK, after: block.after, bytes }
+            let kind = if matches!(block, Kept::Leaves(_)) { LEAVES } else { BLOCK };
+            Section { kind, after: block.after(), bytes }
         };
         let sections: Vec<_> = blocks.iter().zip(&body).map(section).collect();
+        let kind = if sections.iter().any(|it| it.kind == LEAVES) { Kind::Hollow } else { kind };
         let digest = self.digest(&sections);
         let (lock, cipher) =
             keys.lock([&digest.0[..]].into_iter().chain(body.iter().map(|it| &it[..])))?;
@@ -151,6 +166,10 @@ pub struct Stored {
     body: Bytes,
 }
 
+fn leaf_sections(index: &Option<(Vec<Section>, Lock)>) -> impl Iterator<Item = &Section> {
+    index.iter().flat_map(|(sections, _)| sections).filter(|it| it.kind == LEAVES)
+}
+
 impl Stored {
     /// The part whose entries follow `after`.
     pub async fn read(
@@ -186,10 +205,28 @@ impl Stored {
             Damage::Misnamed(start.next())
         } else if !header.is_vouched_for() {
             Damage::Unvouched
+        } else if file.is_hollow() != leaf_sections(&index).next().is_some() {
+            Damage::Altered
         } else {
             return Ok(Self { file, header, index, body });
         };
         Err(damage.of(file.name))
+    }
+
+    /// The last entry of which it has only the leaf, or the origin.
+    pub fn hollow_to(&self) -> Position {
+        leaf_sections(&self.index).map(|it| it.after.position).max().unwrap_or_default()
+    }
+
+    /// Refuses a part that lacks an entry which the cut at this position has not destroyed.
+    pub fn check_covered(&self, cut: Position) -> Result<(), ArchiveError> {
+        let first = self.index.as_ref().and_then(|(sections, _)| {
+            sections.iter().find(|it| [BLOCK, LEAVES].contains(&it.kind)).map(|it| it.kind)
+        });
+        let has_first =
+            first != Some(LEAVES) || is_destroyed(self.header.before.position.next(), cut);
+        let is_covered = has_first && self.hollow_to() <= cut;
+        is_covered.then_some(()).ok_or_else(|| Damage::Uncovered.of(&self.file.name))
     }
 
     /// `None` for a plain part.
@@ -201,14 +238,24 @@ impl Stored {
         self.index.as_ref().is_none_or(|(_, lock)| keys.unlock(lock).is_some())
     }
 
-    /// Each block's entries, unchecked, and where it is said to end.
-    pub fn blocks(&self, keys: &Keyring) -> Result<Vec<(Batch, Tip)>, ArchiveError> {
+    /// Each block's entries or leaves, unchecked, and where it is said to end.
+    pub fn blocks(&self, keys: &Keyring) -> Result<Vec<(Content, Tip)>, ArchiveError> {
         let (name, mut room) = (&self.file.name, MAX_ENTRIES_BYTES);
         let mut decompressor = Decompressor::default();
-        let mut unpack = |packed: &[u8]| unpack(&mut decompressor, packed, &mut room);
+        let mut unpack = |kind, packed: &[u8]| {
+            let bytes = decompress(&mut decompressor, packed, &mut room)?;
+            if kind == BLOCK {
+                return Some(Content::Entries(Batch::new(bytes.into())));
+            }
+            let (leaves, rest) = bytes.as_chunks();
+            rest.is_empty().then(|| Content::Leaves(leaves.iter().copied().map(Hash).collect()))
+        };
         let unreadable = || Damage::Unreadable.of(name);
         let Some((sections, lock)) = &self.index else {
-            return Ok(vec![(unpack(&self.body).ok_or_else(unreadable)?, self.header.after)]);
+            return Ok(vec![(
+                unpack(BLOCK, &self.body).ok_or_else(unreadable)?,
+                self.header.after,
+            )]);
         };
         let cipher = keys.unlock(lock);
         let cipher =
@@ -218,8 +265,8 @@ impl Stored {
             let bytes = rest.split_off(..section.bytes as usize);
             let packed = bytes.and_then(|bytes| cipher.decrypt(at, &digest.0, bytes));
             let packed = packed.ok_or_else(|| Damage::Altered.of(name))?;
-            if section.kind == BLOCK {
-                blocks.push((unpack(&packed).ok_or_else(unreadable)?, section.after));
+            if [BLOCK, LEAVES].contains(&section.kind) {
+                blocks.push((unpack(section.kind, &packed).ok_or_else(unreadable)?, section.after));
             }
         }
         Ok(blocks)

@@ -435,7 +435,8 @@ impl Own {
     ) -> Result<(), ArchiveError> {
         let (header, bytes) = writer.gather(Kind::Small, &self.reached, commit).await?;
         let small = Small::of(&header, &bytes);
-        let open = |file| Part::open(small.decode(file, header.cluster)?, writer.keys);
+        let open =
+            |file| Part::open(small.decode(file, header.cluster)?, writer.keys, Position::ORIGIN);
         let part = objects::store(writer.objects, &small.name, &bytes, open).await?;
         self.reached.pass(&part)?;
         self.small_bytes += part.entries_bytes();

@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use daybook_format::protocol::Stretch;
-use daybook_format::{BatchBuilder, ClusterId, Hash, Position, Tip};
-use daybook_proof::{Entries, EntriesError, Frontier, PublicKeys, Walk};
+use daybook_format::protocol::cut::{Cut, LoggedCut};
+use daybook_format::{ClusterId, Hash, Position, Tip};
+use daybook_proof::{Entries, EntriesError, Frontier, Kept, PublicKeys, Walk};
 
+use crate::blocks::{Blocks, entries_of, kept_bytes};
 use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
-use crate::part::{BLOCK_BYTES, Part};
+use crate::part::Part;
 use crate::small::Small;
 use crate::stored::{COMPRESSION_LEVEL, Header, Stored};
 use crate::{ArchiveError, Damage, KeyId, Keyring, Objects};
@@ -33,6 +35,17 @@ pub trait Log {
 
     /// As [`Entries::read`].
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError>;
+
+    /// The latest cut that it is known to have committed. A writer copies no entry that this has
+    /// destroyed, and finds fault with a part that lacks any other.
+    fn cut(&self) -> Option<LoggedCut> {
+        None
+    }
+
+    /// As [`Entries::base_piece`].
+    async fn base_piece(&self, cut: &Cut, _number: u64) -> Result<Vec<u8>, EntriesError> {
+        Err(EntriesError::no_base(cut))
+    }
 
     /// The tip at a position, from the log itself and never from a copy.
     async fn own_tip(&self, position: Position) -> Result<Tip, EntriesError> {
@@ -94,11 +107,11 @@ impl Ends {
 }
 
 /// An answer that has already come.
-struct Fetched(Stretch);
+struct Fetched(Kept);
 
 impl Entries for Fetched {
     fn read(&self, _: Position, _: Position) -> Result<Stretch, EntriesError> {
-        Ok(self.0.clone())
+        self.0.clone().into_entries()
     }
 }
 
@@ -203,9 +216,9 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         position: Position,
     ) -> Result<End, ArchiveError> {
         while end.tip.position < position {
-            let (stretch, leaves) = self.fetch(end.tip, position).await?;
+            let (kept, leaves) = self.fetch(end.tip, position).await?;
             leaves.into_iter().for_each(|leaf| end.edge.push(leaf, |_, _| {}));
-            (end.tip, end.last_part) = (stretch.after, None);
+            (end.tip, end.last_part) = (kept.after(), None);
         }
         Ok(end)
     }
@@ -225,9 +238,10 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
         if tip == Tip::ORIGIN {
             return Ok(());
         }
-        let fetched = Fetched(self.log.entries(tip.position.previous(), tip.position).await?);
+        let read = self.log.entries(tip.position.previous(), tip.position).await;
+        let fetched = Fetched(Kept::of(read)?);
         let mut walk = Walk::from_position(&fetched, tip.position.previous());
-        walk.next(tip.position)?;
+        walk.next_kept(tip.position)?;
         (walk.tip() == tip).then_some(()).ok_or(ArchiveError::OtherHistory(tip.position))
     }
 
@@ -309,10 +323,11 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     pub(crate) fn open(&self, file: File, after: Position) -> Result<Part, ArchiveError> {
         let stored = Stored::decode(file, Kind::Part, Some(self.log.cluster()), after)?;
         stored.header.check_signature(self.log.keys())?;
+        let cut = LoggedCut::reach(self.log.cut());
         if !stored.opens_with(self.keys) && stored.key().is_some_and(|it| self.log.has_key(it)) {
-            return Ok(Part::unopened(stored));
+            return stored.check_covered(cut).map(|()| Part::unopened(stored));
         }
-        Part::open(stored, self.keys)
+        Part::open(stored, self.keys, cut)
     }
 
     /// Puts sound bytes in place of a damaged file's, and reads them back.
@@ -326,11 +341,11 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     }
 
     /// The next entries and their leaves, with the chain recomputed.
-    async fn fetch(&self, tip: Tip, last: Position) -> Result<(Stretch, Vec<Hash>), ArchiveError> {
-        let fetched = Fetched(self.log.entries(tip.position, last).await?);
+    async fn fetch(&self, tip: Tip, last: Position) -> Result<(Kept, Vec<Hash>), ArchiveError> {
+        let fetched = Fetched(Kept::of(self.log.entries(tip.position, last).await)?);
         let mut walk = Walk::new(&fetched, tip);
-        let stretch = walk.next(last)?.expect("it is short of the last");
-        Ok((stretch, walk.leaves().into()))
+        let kept = walk.next_kept(last)?.expect("it is short of the last");
+        Ok((kept, walk.leaves().into()))
     }
 
     /// About the size of the part that would follow `after`. It is much of the work of making one.
@@ -343,15 +358,23 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
             if after == Position::ORIGIN { Tip::ORIGIN } else { self.log.own_tip(after).await? };
         let (mut room, mut bytes) = (self.part_bytes, 0);
         while room > 0 && tip.position < goal {
-            let (stretch, _) = self.fetch(tip, goal).await?;
-            let packed = zstd::bulk::compress(stretch.entries.bytes(), COMPRESSION_LEVEL);
-            bytes += packed.expect("there is room").len();
-            (tip, room) = (stretch.after, room.saturating_sub(stretch.entries.len_bytes()));
+            let (kept, _) = self.fetch(tip, goal).await?;
+            bytes += match &kept {
+                Kept::Entries(Stretch { entries, .. }) => {
+                    let packed = zstd::bulk::compress(entries.bytes(), COMPRESSION_LEVEL);
+                    packed.expect("there is room").len()
+                }
+                Kept::Leaves(_) => kept_bytes(&kept),
+            };
+            (tip, room) = (kept.after(), room.saturating_sub(kept_bytes(&kept)));
         }
         Ok(bytes)
     }
 
     /// The part that follows `end`. Its bytes do not depend on how the log cuts its answers.
+    ///
+    /// Up to the log's cut it has leaves, even if the entries are still to be had, so that no copying or
+    /// mending brings them back. The archive is then first made to rest on that cut.
     pub(crate) async fn gather(
         &self,
         kind: Kind,
@@ -360,23 +383,25 @@ impl<O: Objects, L: Log> Writer<'_, O, L> {
     ) -> Result<(Header, Bytes), ArchiveError> {
         assert!(end.tip.position < goal, "nothing lies between {:?} and {goal}", end.tip);
         assert!((1..=PART_BYTES).contains(&self.part_bytes), "a part of {}", self.part_bytes);
-        let (mut tip, mut edge, mut room) = (end.tip, end.edge.clone(), self.part_bytes);
-        let (mut blocks, mut block) = (Vec::<Stretch>::new(), BatchBuilder::default());
-        while room > 0 && tip.position < goal {
-            let (stretch, leaves) = self.fetch(tip, goal).await?;
-            for (entry, leaf) in stretch.entries.entries().flatten().zip(leaves) {
-                block.push(entry);
+        let (cut, mut edge) = (self.log.cut(), end.edge.clone());
+        let mut blocks = Blocks::new(end.tip, LoggedCut::reach(cut), self.part_bytes);
+        while !blocks.is_full() && blocks.tip.position < goal {
+            let (kept, leaves) = self.fetch(blocks.tip, goal).await?;
+            for (entry, leaf) in entries_of(&kept).zip(leaves) {
+                blocks.push(entry, leaf)?;
                 edge.push(leaf, |_, _| {});
-                tip = tip.extend_leaf(leaf);
-                if block.len_bytes() >= BLOCK_BYTES.min(room) || tip.position == goal {
-                    room = room.saturating_sub(block.len_bytes());
-                    let before = blocks.last().map_or(end.tip, |block| block.after);
-                    blocks.push(Stretch { before, entries: block.finish(), after: tip });
-                }
-                if room == 0 {
+                if blocks.is_full() {
                     break;
                 }
             }
+        }
+        let (tip, blocks) = (blocks.tip, blocks.finish());
+        if let Some(cut) = cut.filter(|_| blocks.iter().any(|it| matches!(it, Kept::Leaves(_)))) {
+            // Only an uploader that stalled for years would ask for a small part so far back.
+            if !matches!(kind, Kind::Part) {
+                return Err(ArchiveError::failed("write", "a small part")("its entries are gone"));
+            }
+            self.rest_on(cut).await?;
         }
         let header = Header {
             cluster: self.log.cluster(),

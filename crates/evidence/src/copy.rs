@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use daybook_disk::Disk;
 use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_log::{ArchivedLog, Floor, LogError, LogReader};
-use daybook_proof::{Entries, EntriesError, TreeFiles};
+use daybook_proof::{Entries, EntriesError, Kept, TreeFiles};
 
 /// A log from position 1 that nothing is writing: a stopped replica's folder, or a backup.
 pub trait LogCopy: Entries + Sync {
@@ -77,11 +78,24 @@ impl Entries for LogFolder {
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
         let floor = self.floor();
         match self.archives.as_ref().filter(|_| after < floor && last > Position::ORIGIN) {
-            Some(archives) => archives
-                .read(self.floor_tip(), after, last.min(floor))
-                .map_err(|cause| unreadable(LogError::Archived { floor, cause })),
+            Some(archives) => {
+                let answer = archives.read(self.floor_tip(), after, last.min(floor));
+                let answer =
+                    answer.map_err(|cause| unreadable(LogError::Archived { floor, cause }))?;
+                Kept::in_answer(answer).expect("it has entries or leaves").into_entries()
+            }
             None => self.reader.entries(after, last).map_err(unreadable),
         }
+    }
+
+    fn cut(&self) -> Result<Option<LoggedCut>, EntriesError> {
+        Ok(self.archives.as_ref().and_then(|it| it.cut()))
+    }
+
+    fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        let archives = self.archives.as_ref().ok_or_else(|| EntriesError::no_base(cut))?;
+        let failure = |cause| unreadable(LogError::Archived { floor: self.floor(), cause });
+        archives.base_piece(cut, number).map_err(failure)
     }
 
     fn floor(&self) -> Position {

@@ -3,11 +3,15 @@
 //! Any message may be lost, delayed, duplicated or reordered. The transport authenticates
 //! the sender.
 
+pub mod cut;
+
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::cut::{Cut, Leaves, LoggedCut};
 use crate::parts::{Offer, Part, ProposalPart, WantedPart};
 use crate::poll::{Footprint, Silences, Standing};
 use crate::pull::{Piece, Pull, WantedEntries};
@@ -191,12 +195,15 @@ pub enum FromLog {
     AskReach,
     /// Answers `AskSilences`.
     Silences(Silences),
+    /// Answers a `Follow` from before this cut, whose entries the replica may be unable to give.
+    Cut(LoggedCut),
 }
 
 impl FromLog {
     /// As [`ToLog::needs`].
     pub fn needs(&self) -> Option<ClusterVersion> {
-        matches!(self, Self::AskReach | Self::Silences(_)).then_some(ClusterVersion::EIGHTH)
+        matches!(self, Self::AskReach | Self::Silences(_) | Self::Cut(_))
+            .then_some(ClusterVersion::EIGHTH)
     }
 
     /// Tells a piece or a part from other messages, without the work of decoding them.
@@ -228,7 +235,8 @@ pub struct Stretch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// The entries in `after + 1..=last`: about a megabyte of them, and at least one unless
-    /// `after == last`, which asks only for the hash there.
+    /// `after == last`, which asks only for the hash there. If the first has been destroyed, the answer
+    /// is [`Answer::Leaves`].
     Entries { after: Position, last: Position },
     /// The root of the replica's tree over entries `1..=size`, unsigned. It is disputed if the
     /// asker has heard several, and no two the same.
@@ -236,6 +244,17 @@ pub enum Query {
     /// Evidence about the tree of `size`, whose `root` two computations have agreed on. A replica
     /// with another root gives none, and makes its tree again.
     Prove { size: Position, root: Hash, claim: Claim },
+    /// The latest cut that the replica has found in its log. From cluster version 8.
+    Cut,
+    /// One piece of a cut's base, which the replica reads from an archive. The asker checks it.
+    Base { cut: Cut, number: u64 },
+}
+
+impl Query {
+    /// Whether the replica's tree answers it, and not its log.
+    pub fn is_for_tree(&self) -> bool {
+        matches!(self, Self::Root { .. } | Self::Prove { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,6 +283,10 @@ pub enum Answer {
         subject: Hash,
         hashes: Vec<Hash>,
     },
+    /// In place of entries that a cut has destroyed.
+    Leaves(Leaves),
+    Cut(Option<LoggedCut>),
+    Base(Bytes),
 }
 
 #[cfg(test)]

@@ -31,6 +31,12 @@ pub fn may_leave(key: &[u8]) -> bool {
     key.starts_with(FIRST) && key < END && key.get(KEY_BYTES - 8..KEY_BYTES).is_some_and(is_counted)
 }
 
+/// Whether the key is that of a block's list or filter.
+#[inline]
+pub fn is_of_block(key: &[u8]) -> bool {
+    matches!(key, [0, 0, 0, 4, 0xfc | 0xfd, ..])
+}
+
 #[inline]
 pub fn has_left(key: &[u8], written: Position, floor: Position) -> bool {
     written <= floor && may_leave(key)

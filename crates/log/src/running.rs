@@ -2,7 +2,7 @@
 
 use daybook_format::poll::Standing;
 use daybook_format::probe::planted;
-use daybook_format::protocol::{FromLog, Query, ToLog};
+use daybook_format::protocol::{Answer, FromLog, Query, ToLog};
 use daybook_format::{Incarnation, LogId, Now, Position};
 use rand::Rng;
 
@@ -103,7 +103,9 @@ impl Running {
                     let error = self.loans.finish_read(lent);
                     error.map_or(Ok(()), |error| core.storage.note_failed_read(error))?;
                 }
-                Outcome::Recalled((client, ask), stretch) => core.out.answer(client, ask, stretch),
+                Outcome::Recalled((client, ask), answer) => {
+                    core.out.client(client, FromLog::Answer { ask, answer })
+                }
                 Outcome::Prepared(name, proposals) => {
                     if let Some(leader) = &mut self.raft.leader {
                         leader.sequencer.finish_preparing(core, name, proposals);
@@ -147,6 +149,10 @@ impl Running {
                 | ToLog::FollowOffers { feed, after, round_trip },
                 _,
             ) => {
+                let cut = core.storage.is_archived(after).then(|| core.storage.cut()).flatten();
+                if let Some(cut) = cut.filter(|it| after < it.cut.position()) {
+                    core.out.client(client, FromLog::Cut(cut));
+                }
                 let following = Following { round_trip, takes_offers };
                 self.feeds.follow(core.now.time, client, feed, after, following)
             }
@@ -174,6 +180,13 @@ impl Running {
                     core.out.answer(client, ask, None);
                 }
             }
+            (ToLog::Query { ask, query: Query::Cut }, _) => {
+                let answer = Answer::Cut(core.storage.cut());
+                core.out.client(client, FromLog::Answer { ask, answer });
+            }
+            (ToLog::Query { ask, query: query @ Query::Base { .. } }, _) => {
+                self.answer_from_archives(client, ask, query)
+            }
             // The tree is kept beside the replica, and its driver takes what that can answer.
             (ToLog::Query { ask, .. }, _) => {
                 core.out.answer(client, ask, None);
@@ -194,15 +207,18 @@ impl Running {
         }
     }
 
+    fn answer_from_archives(&mut self, client: ClientId, ask: u64, query: Query) {
+        let core = &mut self.core;
+        match core.storage.recall() {
+            Some(recall) => core.out.run(Work::Recall { recall, asker: (client, ask), query }),
+            None => core.out.answer(client, ask, None),
+        }
+    }
+
     fn answer_with_entries(&mut self, client: ClientId, ask: u64, after: Position, last: Position) {
         let core = &mut self.core;
         if core.storage.is_archived(after) {
-            return match core.storage.recall() {
-                Some(recall) => {
-                    core.out.run(Work::Recall { recall, query: (client, ask), after, last })
-                }
-                None => core.out.answer(client, ask, None),
-            };
+            return self.answer_from_archives(client, ask, Query::Entries { after, last });
         }
         if after < core.storage.tail.base() && self.disk_answers >= MAX_DISK_ANSWERS {
             return core.out.answer(client, ask, None);

@@ -3,8 +3,9 @@
 use std::sync::mpsc;
 
 use daybook_format::Position;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::protocol::{Answer, Query, Stretch};
-use daybook_proof::{Entries, EntriesError};
+use daybook_proof::{Entries, EntriesError, Kept};
 use futures_util::future::BoxFuture;
 use tokio::runtime::Handle;
 
@@ -23,16 +24,34 @@ impl RemoteLog {
     {
         Self { runtime: Handle::current(), ask: Box::new(move |query| Box::pin(ask(query))) }
     }
+
+    fn answer(&self, query: Query) -> Option<Answer> {
+        let ((reply, answer), asked) = (mpsc::channel(), (self.ask)(query));
+        self.runtime.spawn(async move { reply.send(asked.await) });
+        answer.recv().ok()?
+    }
 }
 
 impl Entries for RemoteLog {
     fn read(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
-        let ((reply, answer), asked) =
-            (mpsc::channel(), (self.ask)(Query::Entries { after, last }));
-        self.runtime.spawn(async move { reply.send(asked.await) });
-        match answer.recv() {
-            Ok(Some(Answer::Entries(stretch))) => Ok(stretch),
-            _ => Err(EntriesError::Unreadable(format!("the log cannot give entry {last} now"))),
+        match self.answer(Query::Entries { after, last }).and_then(Kept::in_answer) {
+            Some(kept) => kept.into_entries(),
+            None => Err(EntriesError::Unreadable(format!("the log cannot give entry {last} now"))),
+        }
+    }
+
+    /// Ask only after meeting a destroyed entry, since earlier releases do not know the question.
+    fn cut(&self) -> Result<Option<LoggedCut>, EntriesError> {
+        match self.answer(Query::Cut) {
+            Some(Answer::Cut(cut)) => Ok(cut),
+            _ => Err(EntriesError::Unreadable("the log cannot name its cut now".into())),
+        }
+    }
+
+    fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        match self.answer(Query::Base { cut: *cut, number }) {
+            Some(Answer::Base(piece)) => Ok(piece.into()),
+            _ => Err(EntriesError::no_base(cut)),
         }
     }
 }

@@ -307,7 +307,7 @@ impl Projection {
             FromLog::Silences(silences) => {
                 shared.desk.lock().roll_call().heard_of_silences(now, &silences)
             }
-            FromLog::Witness(_) => {}
+            FromLog::Witness(_) | FromLog::Cut(_) => {}
             FromLog::Polled { ask, standing } => {
                 shared.desk.lock().polled(now, ask, from, standing)
             }

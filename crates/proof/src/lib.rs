@@ -17,7 +17,7 @@ mod tile;
 mod tree;
 
 pub use checkpoint::Checkpoint;
-pub use entries::{Entries, EntriesError, Walk};
+pub use entries::{Entries, EntriesError, Kept, Walk};
 pub use files::{TreeFileError, TreeFiles};
 pub use frontier::Frontier;
 pub use inquiry::{Evidence, Heard, Inquiry};

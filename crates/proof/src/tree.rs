@@ -17,7 +17,7 @@ use daybook_format::{Hash, Position, Tip};
 use tlog_tiles::tlog;
 
 use crate::tile::{Nodes, WIDTH, root_of};
-use crate::{Entries, EntriesError, Frontier, Tile, TileId, TreeFileError, TreeFiles, Walk};
+use crate::{Entries, EntriesError, Frontier, Kept, Tile, TileId, TreeFileError, TreeFiles, Walk};
 
 /// The leaves of 256 entries are kept after all if the entries are larger than this together.
 const HEAVY_BYTES: usize = 8 << 20;
@@ -151,19 +151,23 @@ impl Tree {
     pub fn grow(&mut self, log: &dyn Entries, last: Position) -> Result<(), TreeError> {
         self.join(log)?;
         let mut walk = Walk::new(log, self.tip);
-        let next = walk.next(last);
+        let next = walk.next_kept(last);
         // The tip may have gone wrong in memory, which the next call then finds.
         self.is_joined &= !matches!(next, Err(EntriesError::Unjoined(_)));
-        let Some(stretch) = next? else { return Ok(()) };
-        for (&leaf, entry) in walk.leaves().iter().zip(stretch.entries.entries().flatten()) {
-            self.leaf_bytes += entry.len();
+        let Some(kept) = next? else { return Ok(()) };
+        let mut entries = match &kept {
+            Kept::Entries(stretch) => Some(stretch.entries.entries().flatten()),
+            Kept::Leaves(_) => None,
+        };
+        for &leaf in walk.leaves() {
+            self.leaf_bytes += entries.as_mut().and_then(Iterator::next).map_or(0, <[u8]>::len);
             self.edge.push(leaf, |id, hashes| {
                 if id.level > 0 || std::mem::take(&mut self.leaf_bytes) > self.heavy_bytes {
                     self.unsaved.insert(id, hashes.into());
                 }
             });
         }
-        self.tip = stretch.after;
+        self.tip = kept.after();
         Ok(())
     }
 
@@ -299,7 +303,7 @@ pub fn read_tile(log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesE
         return Ok(Some(edge.and_then(|(_, edge)| edge.tile(id)).unwrap_or_default()));
     }
     let (mut walk, mut leaves) = (Walk::from_position(log, id.before(0)), Vec::new());
-    while walk.next(id.last())?.is_some() {
+    while walk.next_kept(id.last())?.is_some() {
         leaves.extend_from_slice(walk.leaves());
     }
     Ok(Some(leaves.chunks(leaves.len() / WIDTH).map(root_of).collect()))
@@ -309,7 +313,7 @@ pub fn read_tile(log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesE
 fn archived_tile(log: &dyn Entries, id: TileId) -> Result<Option<Tile>, EntriesError> {
     let ((tip, mut edge), mut tile) = (log.edge(id.last().previous())?, None);
     let mut walk = Walk::new(log, tip);
-    walk.next(id.last())?;
+    walk.next_kept(id.last())?;
     edge.push(walk.leaves()[0], |completed, hashes| {
         if completed == id {
             tile = Some(hashes.into());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
-use daybook_format::protocol::{Answer, Claim, FromLog, Query, Stretch, ToLog};
+use daybook_format::protocol::{Answer, Claim, FromLog, Stretch, ToLog};
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_log::{Effect, Input, Replica};
 use daybook_proof::{
@@ -128,7 +128,7 @@ impl World {
             return None;
         };
         let log = &mut self.logs[index];
-        let replica = log.replica.as_ref().filter(|_| !matches!(query, Query::Entries { .. }))?;
+        let replica = log.replica.as_ref().filter(|_| query.is_for_tree())?;
         let answer = log.tree.keeper(self.profile.logs).answer(&OwnLog(replica, &log.trim), query);
         let mut answer = answer.unwrap_or(Answer::Unavailable);
         match &mut answer {

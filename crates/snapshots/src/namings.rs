@@ -30,6 +30,8 @@ pub async fn entries(
 ) -> Result<Stretch, Cause> {
     match projection.ask_log(Query::Entries { after, last }, OWN_WAIT_LIMIT).await? {
         Answer::Entries(stretch) => Ok(stretch),
+        // The register of a place that was left long ago. What is in use is written again after a cut.
+        Answer::Leaves(_) => Ok(Stretch::default()),
         _ => Err("a log replica answered another question".into()),
     }
 }

@@ -1,5 +1,6 @@
 //! The ways to read a range: each key's last version, history and differences.
 
+use daybook_format::protocol::cut::base_leaves_out;
 use daybook_format::{KeyRange, Op, Position, reads};
 
 use crate::heap::{Heap, Mark};
@@ -191,6 +192,7 @@ pub struct History {
     top_is_spent: bool,
     at_horizon: Held,
     reads_floor: Position,
+    cut: Position,
 }
 
 impl History {
@@ -209,6 +211,7 @@ impl History {
             top_is_spent: false,
             at_horizon: Held::default(),
             reads_floor: view.reads_floor(),
+            cut: view.cut(),
         })
     }
 
@@ -241,7 +244,9 @@ impl Cursor for History {
             let position = top.position();
             if position > self.window.through {
                 self.heap.move_top(Source::skip_key)?;
-            } else if position <= self.reads_floor && reads::may_leave(top.key()) {
+            } else if position <= self.reads_floor
+                && (reads::may_leave(top.key()) || base_leaves_out(top.key(), position, self.cut))
+            {
                 self.heap.move_top(Source::advance)?;
             } else if position > self.window.after {
                 self.top_is_spent = true;

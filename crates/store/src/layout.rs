@@ -30,12 +30,18 @@ pub struct Head {
     pub horizon: Position,
     pub time: Timestamp,
     pub schema_changed: Position,
-    /// See [`daybook_format::reads::FLOOR`]. A manifest has this and the next field last.
+    /// See [`daybook_format::reads::FLOOR`]. A manifest has this and the next two fields last.
     #[serde(skip)]
     pub reads_floor: Position,
     /// From cluster version 6.
     #[serde(skip)]
     pub allows_timelines: bool,
+    /// See [`crate::View::cut`]. Invariant: at most `horizon` and `reads_floor`.
+    #[serde(skip)]
+    pub cut: Position,
+    /// Set only by [`crate::View::comparable_with`], and never stored.
+    #[serde(skip)]
+    pub hides_labels: bool,
 }
 
 /// Takes the value of [`daybook_format::key::VERSION`].
@@ -53,6 +59,9 @@ struct Manifest {
     /// Or before this.
     reads_floor: Position,
     allows_timelines: bool,
+    /// Left out unless the store was made from a cut's base.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cut: Option<Position>,
 }
 
 impl Manifest {
@@ -66,6 +75,7 @@ impl Manifest {
                 .all(|it| it.blocks > 0 && it.blocks_per_page > 0 && it.root.start <= it.root.end)
             && self.gaps.iter().all(|gap| gap.position <= self.head.tip.position)
             && self.head.horizon.max(self.reads_floor) <= self.head.tip.position
+            && self.cut <= Some(self.head.horizon.min(self.reads_floor))
     }
 }
 
@@ -91,8 +101,8 @@ impl Layout {
         let runs = self.runs.iter().map(|run| (run.meta.clone(), metas(run))).collect();
         let gaps = self.gaps.widest(self.head.tip.position);
         let head @ Head { reads_floor, allows_timelines, .. } = self.head;
-        let manifest =
-            Manifest { head, cleaned: self.cleaned, runs, gaps, reads_floor, allows_timelines };
+        let (cleaned, cut) = (self.cleaned, Some(head.cut).filter(|&it| it > Position::ORIGIN));
+        let manifest = Manifest { head, cleaned, runs, gaps, reads_floor, allows_timelines, cut };
         let bytes = postcard::to_extend(&manifest, [MAGIC, &[FORMAT_VERSION]].concat());
         let mut bytes = bytes.expect("a manifest can be encoded");
         if let Some(base) = &self.base {
@@ -123,7 +133,7 @@ impl Layout {
         let content = rest.unwrap_or(content);
         let manifest: Manifest = match content.strip_prefix(MAGIC) {
             Some([1..=FORMAT_VERSION, body @ ..]) => {
-                let body = [body, &[0; 3]].concat();
+                let body = [body, &[0; 4]].concat();
                 postcard::from_bytes(&body).map_err(|cause| damaged(&cause.to_string()))?
             }
             Some(&[found, ..]) => return Err(StoreError::NewerFormat { found }),
@@ -161,6 +171,7 @@ impl Layout {
             head: Head {
                 reads_floor: manifest.reads_floor,
                 allows_timelines: manifest.allows_timelines,
+                cut: manifest.cut.unwrap_or_default(),
                 ..manifest.head
             },
             cleaned: manifest.cleaned,

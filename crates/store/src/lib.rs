@@ -12,6 +12,7 @@
 
 mod aside;
 mod audit;
+mod base;
 mod caching;
 mod cleanup;
 mod cursors;
@@ -51,6 +52,7 @@ mod transfer;
 mod vetting;
 mod view;
 
+pub use base::{BaseLoader, BaseLookup, BaseSizes, BaseWriter};
 pub use caching::{CacheStats, Caching, Care, Published, Supplier};
 pub use error::{Result, StoreError};
 pub use folder::FileId;

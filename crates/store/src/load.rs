@@ -55,7 +55,8 @@ impl Loader {
             let schema_changed = head.schema_changed.max(earlier.schema_changed);
             let reads_floor = head.reads_floor.max(earlier.reads_floor);
             let allows_timelines = head.allows_timelines || earlier.allows_timelines;
-            layout.head = Head { horizon, schema_changed, reads_floor, allows_timelines, ..head };
+            let head = Head { horizon, schema_changed, reads_floor, allows_timelines, ..head };
+            layout.head = head.with_cut(earlier.cut);
             layout.runs.push(Arc::new(run));
         })
     }

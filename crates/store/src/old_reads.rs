@@ -34,6 +34,7 @@ impl View {
         Ok(self.latest().get(reads::FLOOR)?.map_or(Position::ORIGIN, |found| found.position))
     }
 
+    /// As the entries set it. A store that was made from a later cut's base has a higher one.
     pub(crate) fn reads_floor_at(&self, position: Position) -> Result<Position> {
         let found = self.at(position)?.get(reads::FLOOR)?;
         let floor = found.and_then(|it| Some(key::horizon_from(&it.value)?.min(it.position)));
@@ -43,7 +44,7 @@ impl View {
     /// Refuses if any batch written after `after` has left since `position`.
     pub fn check_reads_kept(&self, after: Position, position: Position) -> Result<()> {
         let floor = self.reads_floor();
-        let are_kept = floor <= after || floor == self.reads_floor_at(position)?;
+        let are_kept = floor <= after || floor == self.reads_floor_at(position)?.max(self.cut());
         are_kept.then_some(()).ok_or(StoreError::ReadsLeft { floor })
     }
 }

@@ -182,6 +182,11 @@ impl Importer {
         self.layout.head.horizon
     }
 
+    /// See [`crate::View::cut`].
+    pub fn cut(&self) -> Position {
+        self.layout.head.cut
+    }
+
     pub fn total_bytes(&self) -> u64 {
         self.total_bytes
     }

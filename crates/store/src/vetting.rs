@@ -2,11 +2,13 @@
 //!
 //! Every new file is checked against its name, and its hints against its contents. Then the versions
 //! and stamps are compared one by one. Only the runs that an earlier vetting has passed are spared.
+//! Between stores of different cuts, it compares what [both still have](View::comparable_with).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daybook_disk::Disk;
+use daybook_format::protocol::cut::LoggedCut;
 use daybook_format::{KeyRange, Position, Tip, key};
 
 use crate::audit::Audit;
@@ -126,9 +128,15 @@ impl Vetting {
         let passed = passed.unwrap_or_default();
         let theirs = Shared::new(folder, options, layout);
         let layout = theirs.layout();
-        if layout.head != head_at(&own, tip).map_err(Own)? {
+        let cut = layout.head.cut;
+        if layout.head != head_at(&own, tip).map_err(Own)?.with_cut(cut) {
             return Err(Differs("position, horizon, time or schema"));
         }
+        // Claiming a cut would otherwise spare its old stamps the comparison.
+        if cut > own.cut() && cut > LoggedCut::reach(own.logged_cut().map_err(Own)?) {
+            return Err(Differs("cuts"));
+        }
+        let own = own.comparable_with(cut).map_err(Own)?;
 
         // Runs that have passed are spared one by one, so none may be left out between them.
         if !has_every_position(&layout) {
@@ -191,14 +199,19 @@ impl Vetting {
     }
 
     fn history(&self, view: &View, part: &Part) -> Result<History, StoreError> {
-        let head = Head { reads_floor: self.own.reads_floor(), ..view.head };
         let open = if part.has_start { History::with_start } else { History::within };
-        open(&View { head, ..view.clone() }, &KeyRange::all(), part.window)
+        open(&self.hiding_as_own(view), &KeyRange::all(), part.window)
+    }
+
+    fn hiding_as_own(&self, view: &View) -> View {
+        let Head { reads_floor, cut, hides_labels, .. } = self.own.head;
+        View { head: Head { reads_floor, cut, hides_labels, ..view.head }, ..view.clone() }
     }
 
     /// Compares the first stamps of a window, and returns how far it got. Stamps never expire.
     fn compare_stamps(&self, window: Window) -> Result<Position, VettingError> {
-        let (view, mut stamped, last) = (self.theirs.durable_view(), window.after, window.through);
+        let view = self.hiding_as_own(&self.theirs.durable_view());
+        let (mut stamped, last) = (window.after, window.through);
         let goal = last.min(Position::new(stamped.get() + STEP_VERSIONS as u64));
         while stamped < goal {
             let (next, left) = (stamped.next(), last.since(stamped) as usize);
@@ -227,5 +240,6 @@ fn head_at(own: &View, tip: Tip) -> Result<Head, StoreError> {
         allows_timelines: rows.get(key::VERSION)?.is_some_and(|it| allows_timelines(&it.value)),
         time: rows.stamp(tip.position)?.time,
         schema_changed: rows.get(key::SCHEMA)?.map_or(Position::ORIGIN, |it| it.position),
+        ..Head::default()
     })
 }

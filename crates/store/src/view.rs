@@ -363,6 +363,21 @@ impl View {
         position: Position,
         read: impl FnOnce(&[StampRef<'_>]) -> T,
     ) -> Result<Option<T>> {
+        if !self.head.hides_labels || position > self.head.cut {
+            return self.find_stored_stamps(position, read);
+        }
+        let count = self.head.cut.since(position.previous()) as usize;
+        self.find_stored_stamps(position, |stamps| {
+            let bare = |it: &StampRef<'_>| StampRef { time: it.time, actor: &[], reason: &[] };
+            read(&Vec::from_iter(stamps.iter().take(count).map(bare)))
+        })
+    }
+
+    fn find_stored_stamps<T>(
+        &self,
+        position: Position,
+        read: impl FnOnce(&[StampRef<'_>]) -> T,
+    ) -> Result<Option<T>> {
         self.parts.check(position)?;
         if let Some(segment) = self.parts.segments.iter().rfind(|segment| segment.first <= position)
         {

@@ -79,6 +79,7 @@ fn is_draft(name: &str) -> bool {
             || target.strip_prefix(NEXT) == Some(HEAD)
             || part_after(target).is_some()
             || small::is_own_name(target)
+            || crate::cut::is_own_name(target)
             || snapshot::is_own_name(target)
     };
     name.split_once('#').is_some_and(|(target, end)| end.parse::<u64>().is_ok() && is_own(target))

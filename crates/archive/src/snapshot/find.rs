@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::LoggedCut;
 use daybook_format::{ClusterId, Entry, Position, Tip};
 use daybook_proof::Entries;
 use parking_lot::Mutex;
@@ -78,12 +79,15 @@ impl Namings {
 impl<O: Objects + Sync> Archive<O> {
     /// The snapshots that the entries up to `last` name, newest first. Their files may be gone.
     ///
-    /// One that is named only later will not do. It was compared from a later horizon.
+    /// One that is named only later will not do. It was compared from a later horizon. Nor will one from
+    /// before the cut, whose entries cannot be searched.
     pub fn snapshots(
         &self,
         last: Position,
     ) -> Result<impl Iterator<Item = Result<Found, ArchiveError>>, ArchiveError> {
         let names = blocking(ManifestName::list(self.objects()))?.into_iter().rev();
+        let cut = LoggedCut::reach(self.cut()?);
+        let names = names.take_while(move |name| name.position >= cut);
         Ok(names.filter_map(move |name| self.find(&name, last).transpose()))
     }
 

@@ -4,11 +4,11 @@
 //! has the parity.
 
 use daybook_format::protocol::Stretch;
-use daybook_format::{Position, Tip};
+use daybook_format::{Batch, Position, Tip};
 
 use crate::file::{Kind, peek};
 use crate::keys::Lock;
-use crate::stored::{BLOCK, Header, Section, unpack};
+use crate::stored::{BLOCK, Header, LEAVES, Section, decompress};
 use crate::{ArchiveError, Keyring, Objects};
 
 /// Holds the header of a part with over a thousand blocks.
@@ -22,7 +22,7 @@ pub struct Excerpt {
     pub block: Stretch,
 }
 
-/// The block that has the entry at `position`.
+/// The block that has the entry at `position`, unless there is only its leaf.
 pub async fn read_block(
     (objects, keys): (&impl Objects, &Keyring),
     name: &str,
@@ -37,16 +37,20 @@ pub async fn read_block(
     let stored = objects.get_range(name, offset..offset + u64::from(bytes)).await?;
     let entries = stored
         .and_then(|it| keys.unlock(&lock)?.decrypt(number, &header.digest(&sections).0, &it))
-        .and_then(|packed| unpack(&mut Default::default(), &packed, &mut { MAX_BLOCK_BYTES }))
+        .and_then(|packed| decompress(&mut Default::default(), &packed, &mut { MAX_BLOCK_BYTES }))
+        .map(|entries| Batch::new(entries.into()))
         .filter(|entries| entries.chain(before).is_ok_and(|end| end == after));
     Ok(entries.map(|entries| Excerpt { header, block: Stretch { before, entries, after } }))
 }
 
 /// The section's number, and the tip that its entries follow.
 fn find(mut before: Tip, sections: &[Section], position: Position) -> Option<(usize, Tip)> {
-    for (number, block) in sections.iter().enumerate().filter(|(_, it)| it.kind == BLOCK) {
+    for (number, block) in
+        sections.iter().enumerate().filter(|(_, it)| [BLOCK, LEAVES].contains(&it.kind))
+    {
         if before.position < position && position <= block.after.position {
-            return (1..=MAX_BLOCK_BYTES as u32).contains(&block.bytes).then_some((number, before));
+            let is_small = (1..=MAX_BLOCK_BYTES as u32).contains(&block.bytes);
+            return (block.kind == BLOCK && is_small).then_some((number, before));
         }
         before = block.after;
     }

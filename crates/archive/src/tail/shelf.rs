@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use daybook_format::probe::planted;
+use daybook_format::protocol::cut::LoggedCut;
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::PublicKeys;
 use parking_lot::Mutex;
 
 use super::excerpt::{Excerpt, read_block};
+use crate::cut::{marker_name, read_index, read_marker, read_piece};
 use crate::file::{File, Kind, part_name};
 use crate::head::Head;
 use crate::objects::{self, list_parts};
@@ -37,6 +39,8 @@ pub struct Shelf<O> {
     pub keys: Keyring,
     /// `None` if the caller checks the entries itself.
     pub signers: Option<PublicKeys>,
+    /// The latest in the reader's own log. A part may be hollow only that far.
+    pub cut: Option<LoggedCut>,
     /// By the position that each span follows. They are only hints: a block's header says what it holds.
     listings: Mutex<BTreeMap<u64, Listing>>,
     /// Held while a whole part is in memory for the sake of one tip.
@@ -50,6 +54,7 @@ impl<O: Objects> Shelf<O> {
             cluster,
             keys,
             signers,
+            cut: None,
             listings: Mutex::default(),
             whole: Mutex::default(),
         }
@@ -69,7 +74,7 @@ impl<O: Objects> Shelf<O> {
             }
             let stored = Stored::decode(file, Kind::Part, Some(self.cluster), after)?;
             self.signers.iter().try_for_each(|keys| stored.header.check_signature(keys))?;
-            Part::open(stored, &self.keys)
+            Part::open(stored, &self.keys, LoggedCut::reach(self.cut))
         };
         blocking(objects::read(&self.objects, &part_name(after), open))
     }
@@ -129,7 +134,7 @@ impl<O: Objects> Shelf<O> {
         }
         let _whole = self.whole.lock();
         let part = self.holding(position, false)?;
-        let tip = part.read(position, position).after;
+        let tip = part.tip_at(position);
         Ok((part.header, tip))
     }
 
@@ -138,7 +143,7 @@ impl<O: Objects> Shelf<O> {
         let _whole = self.whole.lock();
         let part = self.holding(known.position, false)?;
         let position = position.max(part.header.before.position);
-        join(&part, known).map(|()| part.read(position, position).after)
+        join(&part, known).map(|()| part.tip_at(position))
     }
 
     /// The part that has the entry at `position`. `is_first` hints that one begins with it.
@@ -167,22 +172,41 @@ impl<O: Objects> Shelf<O> {
     }
 
     /// Reads `after + 1..=tip` in whole parts, as a restore would, and checks that they lead to `tip`.
+    /// From the first entry, that includes the base which stands for any hollow parts.
     pub fn read_back(&self, after: Position, tip: Tip) -> Result<(), ArchiveError> {
         let after =
             if planted("trim-reads-last-part-only") { tip.position.previous() } else { after };
         let mut part = self.holding(after.next(), after == Position::ORIGIN)?;
-        let mut end = End::trusting(&part.header);
+        let (mut end, mut hollow_to) = (End::trusting(&part.header), Position::ORIGIN);
         loop {
+            hollow_to = hollow_to.max(part.hollow_to);
             if part.file.is_decayed {
                 return Err(Damage::Decayed.of(part.file.name));
             }
             if end.tip.position >= tip.position {
-                return join(&part, tip);
+                join(&part, tip)?;
+                let needs_base = after == Position::ORIGIN && hollow_to > Position::ORIGIN;
+                return if needs_base { self.read_base_back(hollow_to) } else { Ok(()) };
             }
             part = self.holding(end.tip.position.next(), true)?;
             part.skip_to(end.tip.position);
             end.pass(&part)?;
         }
+    }
+
+    fn read_base_back(&self, hollow_to: Position) -> Result<(), ArchiveError> {
+        let sound =
+            |file: File| (!file.is_decayed).then_some(()).ok_or(Damage::Decayed.of(file.name));
+        let marker = blocking(read_marker(&self.objects))?;
+        let marker = marker.filter(|(it, _)| it.cut.position() >= hollow_to);
+        let missing = || Damage::Missing.of(marker_name(LoggedCut::reach(self.cut)));
+        let (LoggedCut { cut, .. }, file) = marker.ok_or_else(missing)?;
+        let place = (&self.objects, &self.keys);
+        let (index, index_file) = blocking(read_index(place, &cut))?;
+        sound(file).and_then(|()| sound(index_file))?;
+        index
+            .numbers()
+            .try_for_each(|it| sound(blocking(read_piece(place, (&cut, Some(&index)), it))?.1))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The entries below a replica's floor, from any archive that gives them.
 //!
-//! An entry is given only from a part that is [proved](super::descent) to lead to the floor.
+//! An entry is given only from a part that is [proved](super::descent) to lead to the floor. Of one that
+//! the log's cut has destroyed only the leaf is given, whether or not its part has been hollowed yet.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -10,18 +11,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use daybook_format::probe::{planted, reached};
-use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Position, Tip};
+use daybook_format::protocol::cut::{Cut, Leaves, LoggedCut};
+use daybook_format::protocol::{Answer, Stretch};
+use daybook_format::{ClusterId, Hash, Position, Tip};
 use daybook_log::ArchivedLog;
-use daybook_proof::{Frontier, Name, PublicKeys};
+use daybook_proof::{Frontier, Kept, Name, PublicKeys};
 use parking_lot::Mutex;
 
 use super::descent::{Proved, header_at, step_down};
 use super::excerpt::Excerpt;
 use super::shelf::{Shelf, join};
 use super::{Access, TrimError, Watch};
+use crate::blocks::is_destroyed;
+use crate::cut::read_piece;
 use crate::part::within;
-use crate::{ArchiveError, End, Keyring, Part};
+use crate::{ArchiveError, End, Keyring, Part, blocking};
 
 /// Each takes about 50 MiB.
 const KEPT_PARTS: usize = 4;
@@ -42,6 +46,7 @@ pub struct Shelves<A: Access> {
     /// The part of each entry that was lately read by itself, the latest first.
     picked: Mutex<VecDeque<RangeInclusive<Position>>>,
     proved: Proved,
+    cut: Mutex<Option<LoggedCut>>,
 }
 
 struct Source<O> {
@@ -91,6 +96,7 @@ impl<A: Access> Shelves<A> {
             parts: Mutex::default(),
             picked: Mutex::default(),
             proved: Proved::default(),
+            cut: Mutex::default(),
         }
     }
 
@@ -108,6 +114,7 @@ impl<A: Access> Shelves<A> {
         // Its own archives may still be filling from the parent's, so that stays first.
         let turn = self.turn.checked_rem(sources.len()).filter(|_| watch.parent.is_none());
         sources.rotate_left(turn.unwrap_or(0));
+        *self.cut.lock() = watch.cut;
         *self.sources.lock() = sources;
     }
 
@@ -135,7 +142,9 @@ impl<A: Access> Shelves<A> {
             signers.add(Name::of_log(source.cluster), key);
             signers
         });
-        Ok(Shelf::new(objects, source.cluster, keys, signers))
+        let mut shelf = Shelf::new(objects, source.cluster, keys, signers);
+        shelf.cut = self.cut();
+        Ok(shelf)
     }
 
     /// What a part has beyond the floor was joined to nothing, so a higher floor cannot use it.
@@ -180,7 +189,7 @@ impl<A: Access> Shelves<A> {
             }
             reached("trim-archive-passed-over");
         }
-        Err(if causes.is_empty() { "it knows of none yet".into() } else { causes.join("; ") })
+        Err(all_of(causes))
     }
 
     fn sound_first(&self) -> Vec<Arc<Source<A::Objects>>> {
@@ -299,22 +308,57 @@ impl<A: Access> Shelves<A> {
         };
         let edge = grown(start.edge, early);
         match grown(edge.clone(), late) == part.header.edge {
-            true => Ok((part.read(size, size).after, edge)),
+            true => Ok((part.tip_at(size), edge)),
             false => Err(crate::Damage::Unvouched.of(&part.file.name).to_string()),
         }
     }
 }
 
+/// Why no archive gave something.
+fn all_of(causes: Vec<String>) -> String {
+    if causes.is_empty() { "it knows of none yet".into() } else { causes.join("; ") }
+}
+
 impl<A: Access> ArchivedLog for Shelves<A> {
-    fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Stretch, String> {
-        if last == after.next()
-            && let Some(entry) = self.pick(floor, last)
-        {
-            return Ok(entry);
+    fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Answer, String> {
+        // An answer is all entries or all leaves.
+        let (first, cut) = (Position::ORIGIN.next(), LoggedCut::reach(self.cut()));
+        let last =
+            if after < cut { last.min(if after < first { first } else { cut }) } else { last };
+        let picked = (last == after.next()).then(|| self.pick(floor, last)).flatten();
+        let kept = match picked {
+            Some(entry) => Kept::Entries(entry),
+            None => self.holding(floor, after.next().min(last).max(first))?.kept(after, last),
+        };
+        Ok(match kept {
+            Kept::Entries(Stretch { before, entries, after })
+                if before != after && is_destroyed(last, cut) =>
+            {
+                let hashes = entries.entries().flatten().map(Hash::leaf).collect();
+                Answer::Leaves(Leaves { before, hashes, after })
+            }
+            kept => kept.into_answer(),
+        })
+    }
+
+    fn cut(&self) -> Option<LoggedCut> {
+        *self.cut.lock()
+    }
+
+    fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, String> {
+        let mut causes = Vec::new();
+        for source in self.sound_first() {
+            let read = source.visit(|| {
+                let Shelf { objects, keys, .. } = &self.open(&source)?;
+                blocking(read_piece((objects, keys), (cut, None), number))
+                    .map_err(TrimError::at(&source.url))
+            });
+            match read {
+                Ok((piece, _)) => return Ok(piece),
+                Err(error) => causes.push(error.to_string()),
+            }
         }
-        Ok(self
-            .holding(floor, after.next().min(last).max(Position::ORIGIN.next()))?
-            .read(after, last))
+        Err(all_of(causes))
     }
 }
 

@@ -102,7 +102,8 @@ impl<A: Access> Trimmer<A> {
             outcome = watch.search(log, last).map(|more| bytes += more);
         }
         let known = self.watch();
-        let is_news = (&known.settings, &known.parent) != (&watch.settings, &watch.parent);
+        let is_news = (&known.settings, &known.parent, known.cut)
+            != (&watch.settings, &watch.parent, watch.cut);
         if is_news {
             self.shelves.follow(&watch);
         }

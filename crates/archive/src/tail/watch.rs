@@ -1,7 +1,8 @@
-//! The archives' settings, as a log replica finds them among its own entries.
+//! The archives' settings and the latest cut, as a log replica finds them among its own entries.
 
 use bytes::Bytes;
 use daybook_disk::Disk;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::{ClusterId, Entry, Position};
 use daybook_log::Floor;
 use daybook_proof::{Entries, EntriesError};
@@ -11,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Settings;
 
 const VERSION: u8 = 1;
+/// That of a note in which a cut follows the other fields.
+const CUT_VERSION: u8 = 2;
 
 /// It is kept in a file, to spare a restart the search, and as a floor's note, for a replica that
 /// never had the entries.
@@ -23,6 +26,8 @@ pub struct Watch {
     pub settings: Option<Settings>,
     /// The archive of the cluster that this one was restored from, while the floor rests on it.
     pub parent: Option<Settings>,
+    #[serde(skip)]
+    pub cut: Option<LoggedCut>,
 }
 
 impl Watch {
@@ -30,7 +35,8 @@ impl Watch {
 
     /// The further of what the file and the floor say.
     pub fn load(disk: &dyn Disk, cluster: ClusterId, floor: Option<&Floor>) -> Self {
-        let mut watch = Self { cluster, searched: Position::ORIGIN, settings: None, parent: None };
+        let mut watch =
+            Self { cluster, searched: Position::ORIGIN, settings: None, parent: None, cut: None };
         watch.catch_up(&disk.read(Self::FILE).ok().flatten().unwrap_or_default());
         floor.into_iter().for_each(|floor| watch.catch_up(&floor.note));
         watch
@@ -38,7 +44,7 @@ impl Watch {
 
     /// The note for a restored cluster's first floor, which is at `floor`.
     pub fn note_of_heir(cluster: ClusterId, floor: Position, parent: Settings) -> Bytes {
-        Self { cluster, searched: floor, settings: None, parent: Some(parent) }.note()
+        Self { cluster, searched: floor, settings: None, parent: Some(parent), cut: None }.note()
     }
 
     /// How much log replicas keep, if they are to trim.
@@ -52,7 +58,13 @@ impl Watch {
         let decode = || {
             let (content, checksum) = note.split_last_chunk()?;
             (xxh3_64(content).to_le_bytes() == *checksum).then_some(())?;
-            postcard::from_bytes::<Self>(content.strip_prefix(&[VERSION])?).ok()
+            let (&version, fields) = content.split_first()?;
+            let (watch, rest) = postcard::take_from_bytes::<Self>(fields).ok()?;
+            match version {
+                VERSION => Some(watch),
+                CUT_VERSION => Some(Self { cut: Some(postcard::from_bytes(rest).ok()?), ..watch }),
+                _ => None,
+            }
         };
         match decode().filter(|noted| noted.cluster == self.cluster) {
             Some(noted) if noted.searched > self.searched => *self = noted,
@@ -62,7 +74,11 @@ impl Watch {
     }
 
     pub fn note(&self) -> Bytes {
-        let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("a vector takes any value");
+        let bytes = match self.cut {
+            None => postcard::to_extend(self, vec![VERSION]),
+            Some(cut) => postcard::to_extend(&(self, cut), vec![CUT_VERSION]),
+        };
+        let mut bytes = bytes.expect("a vector takes any value");
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         bytes.into()
     }
@@ -74,9 +90,16 @@ impl Watch {
         last: Position,
     ) -> Result<usize, EntriesError> {
         let stretch = log.read(self.searched, last)?;
-        if memchr::memmem::find(stretch.entries.bytes(), Settings::KEY).is_some() {
-            let entries = stretch.entries.entries().flatten().flat_map(Entry::decode);
-            let writes = entries.flat_map(|entry| entry.body.writes());
+        let may_write = |key| memchr::memmem::find(stretch.entries.bytes(), key).is_some();
+        let entries = || stretch.entries.entries().flatten().flat_map(Entry::decode);
+        if may_write(Cut::KEY) {
+            // A restored cluster's first note is ahead of the cuts among the entries before its genesis.
+            let cuts =
+                self.cut.into_iter().chain(entries().filter_map(|it| LoggedCut::written_by(&it)));
+            self.cut = cuts.max_by_key(|it| it.entry);
+        }
+        if may_write(Settings::KEY) {
+            let writes = entries().flat_map(|entry| entry.body.writes());
             if let Some(write) = writes.filter(|write| write.key == Settings::KEY).last() {
                 self.settings = Settings::decode(write.value, self.cluster);
             }

@@ -242,12 +242,12 @@ fn a_whole_backup_that_was_made_with_other_keys_is_refused() {
 fn a_newer_format_is_refused_by_its_version() {
     let (site, _) = Site::filled();
     let mut bytes = fs::read(site.file("head")).unwrap();
-    bytes[CONTENT_START] = 4;
+    bytes[CONTENT_START] = 5;
     reseal(&mut bytes);
     fs::write(site.file("head"), bytes).unwrap();
     assert!(matches!(
         site.checked(),
-        Err(Archive(ArchiveError::UnknownVersion { version: 4, .. }))
+        Err(Archive(ArchiveError::UnknownVersion { version: 5, .. }))
     ));
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_format::protocol::Stretch;
+use daybook_format::protocol::{Answer, Query};
 use daybook_format::pull::{Pull, WantedEntries};
 use daybook_format::{LogId, Position, Proposals, Timestamp};
 
@@ -37,12 +37,11 @@ pub(crate) enum Work {
     Refill(Writing),
     /// A long proposal, under its process and number.
     Prepare((u64, u64), Proposals),
-    /// A query about entries below the floor.
+    /// A query about entries below the floor, or about a base.
     Recall {
         recall: Recall,
-        query: (ClientId, u64),
-        after: Position,
-        last: Position,
+        asker: (ClientId, u64),
+        query: Query,
     },
 }
 
@@ -55,7 +54,7 @@ pub(crate) enum Outcome {
     Checked(Checked),
     Refilled(Written),
     Prepared((u64, u64), Proposals),
-    Recalled((ClientId, u64), Option<Stretch>),
+    Recalled((ClientId, u64), Answer),
 }
 
 /// Give each lane its own thread, so that a sync never waits behind other work.
@@ -119,8 +118,8 @@ impl Job {
             Work::Chore(chore) => Outcome::Chore(chore.run()),
             Work::Lend(job) => Outcome::Lent(job.run()),
             Work::Check(check) => Outcome::Checked(check.run()),
-            Work::Recall { recall, query, after, last } => {
-                Outcome::Recalled(query, recall.read(after, last).ok())
+            Work::Recall { recall, asker, query } => {
+                Outcome::Recalled(asker, recall.answer(&query))
             }
             Work::Prepare(name, proposals) => {
                 proposals.prepare();

@@ -11,11 +11,12 @@ use daybook_archive::{
     RENEWAL_GAP, TURN_LENGTH, Turn, Upkeep, Uploader, Writer, blocking, reached, renew_turn,
 };
 use daybook_cluster::{Member, Membership, Network, Peer};
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
 use daybook_format::{ClusterId, Hash, Position};
 use daybook_lock::Mutex;
 use daybook_projection::{Projection, State};
-use daybook_proof::{EntriesError, Evidence, Name, PublicKeys};
+use daybook_proof::{EntriesError, Evidence, Kept, Name, PublicKeys};
 use daybook_runtime::block_on;
 use daybook_snapshots::{InLog, OwnRows, Stock, commit_in_touch};
 use daybook_store::Reader;
@@ -139,9 +140,23 @@ impl Log for Worker {
 
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
         let asking = self.around.projection.ask_log(Query::Entries { after, last }, ANSWER_LIMIT);
+        match Kept::in_answer(self.around.runtime.block_on(asking).map_err(unanswered)?) {
+            Some(kept) => kept.into_entries(),
+            None => Err(unanswered("a log replica answered another question")),
+        }
+    }
+
+    /// A store that cannot be read knows of none. It then finds fault with hollow parts, and leaves them.
+    fn cut(&self) -> Option<LoggedCut> {
+        self.around.projection.view().logged_cut().ok()?
+    }
+
+    async fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        let asking =
+            self.around.projection.ask_log(Query::Base { cut: *cut, number }, ANSWER_LIMIT);
         match self.around.runtime.block_on(asking).map_err(unanswered)? {
-            Answer::Entries(stretch) => Ok(stretch),
-            _ => Err(unanswered("a log replica answered another question")),
+            Answer::Base(piece) => Ok(piece.into()),
+            _ => Err(EntriesError::no_base(cut)),
         }
     }
 

@@ -84,7 +84,7 @@ impl Prover {
     /// Returns whether the tree will answer. If not, the core says that it cannot.
     pub fn take(&self, from: ClientId, ask: u64, query: &Query) -> bool {
         let question = || Question { from, ask, query: query.clone(), asked_at: Instant::now() };
-        !matches!(query, Query::Entries { .. }) && self.questions.try_send(question()).is_ok()
+        query.is_for_tree() && self.questions.try_send(question()).is_ok()
     }
 }
 

@@ -142,7 +142,7 @@ impl Applier {
             group.iter().for_each(|&(hash, version)| writer.push_version(hash, version));
         }
 
-        let horizon = if self.keeps_history { Position::ORIGIN } else { decoded.head.horizon };
+        let horizon = if self.keeps_history { self.head.cut } else { decoded.head.horizon };
         self.head = Head { tip: after, horizon, ..decoded.head };
         Ok((self.head, opened))
     }

@@ -1,6 +1,7 @@
 //! The store against a simple model, on a simulated disk.
 
 mod answers;
+mod base;
 mod caching;
 mod cleanup;
 mod crashes;

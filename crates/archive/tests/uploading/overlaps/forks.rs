@@ -5,6 +5,7 @@ use daybook_archive::tail::{Access, Shelves, Watch};
 use daybook_archive::{ArchiveError, Keyring, Settings};
 use daybook_format::Position;
 use daybook_log::ArchivedLog;
+use daybook_proof::Kept;
 
 use super::{cut_at, keys, name};
 use crate::log::{CLUSTER, MadeLog};
@@ -50,7 +51,8 @@ fn shelves(places: [&Bucket; 2]) -> Shelves<Places> {
 fn gives(places: [&Bucket; 2], log: &MadeLog, position: u64) -> [bool; 2] {
     [1, 2].map(|count| {
         let (after, last) = (Position::new(position - count), Position::new(position));
-        let stretch = shelves(places).read(log.tip(FLOOR), after, last);
+        let answer = shelves(places).read(log.tip(FLOOR), after, last);
+        let stretch = answer.map(|it| Kept::in_answer(it).unwrap().into_entries().unwrap());
         stretch.inspect(|it| assert_eq!(it.after, log.tip(position))).is_ok()
     })
 }

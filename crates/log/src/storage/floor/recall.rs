@@ -6,7 +6,8 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use daybook_format::probe::reached;
-use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
+use daybook_format::protocol::{Answer, Query, Stretch};
 use daybook_format::{Position, Tip};
 
 use crate::LogError;
@@ -19,7 +20,15 @@ const MAX_RECALLS: usize = 32;
 pub trait ArchivedLog: Debug + Send + Sync {
     /// Some of the first entries of `after + 1..=last`, or only the tip if the two are equal. They
     /// are of the log that leads to `floor`, which is at `last` or later. It blocks.
-    fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Stretch, String>;
+    ///
+    /// The answer is [`Answer::Entries`], or [`Answer::Leaves`] if the first has been destroyed.
+    fn read(&self, floor: Tip, after: Position, last: Position) -> Result<Answer, String>;
+
+    /// The latest cut that has been found in this replica's log. It does not block.
+    fn cut(&self) -> Option<LoggedCut>;
+
+    /// One piece of a cut's base, unchecked. It blocks.
+    fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, String>;
 }
 
 /// One job's right to read the archives.
@@ -31,16 +40,39 @@ pub struct Recall {
 }
 
 impl Recall {
-    /// As [`ArchivedLog::read`], up to the floor.
+    /// As [`ArchivedLog::read`], up to the floor, for a caller that has no use for leaves.
     pub fn read(&self, after: Position, last: Position) -> Result<Stretch, LogError> {
+        match self.read_kept(after, last)? {
+            Answer::Entries(stretch) => Ok(stretch),
+            _ => Err(self.failure(format!("entry {} has been destroyed", after.next()))),
+        }
+    }
+
+    /// Answers a query for entries or for a piece of a base.
+    pub fn answer(&self, query: &Query) -> Answer {
+        let answer = match *query {
+            Query::Entries { after, last } => self.read_kept(after, last).ok(),
+            Query::Base { cut, number } => {
+                self.archives.base_piece(&cut, number).ok().map(|piece| Answer::Base(piece.into()))
+            }
+            _ => None,
+        };
+        answer.unwrap_or(Answer::Unavailable)
+    }
+
+    fn read_kept(&self, after: Position, last: Position) -> Result<Answer, LogError> {
         if last == Position::ORIGIN {
-            return Ok(Stretch::default());
+            return Ok(Answer::Entries(Stretch::default()));
         }
         reached("trim-archive-read");
         self.archives.read(self.floor, after, last.min(self.floor.position)).map_err(|cause| {
             reached("trim-archive-failed");
-            LogError::Archived { floor: self.floor.position, cause }
+            self.failure(cause)
         })
+    }
+
+    fn failure(&self, cause: String) -> LogError {
+        LogError::Archived { floor: self.floor.position, cause }
     }
 }
 
@@ -48,6 +80,11 @@ impl Storage {
     /// Whether only the archives have the entry that follows `after`.
     pub fn is_archived(&self, after: Position) -> bool {
         after < self.floor_tip().position.min(self.tail.base())
+    }
+
+    /// See [`ArchivedLog::cut`].
+    pub fn cut(&self) -> Option<LoggedCut> {
+        self.config.archives.as_ref()?.cut()
     }
 
     /// `None` if too many are under way.
