@@ -8,12 +8,13 @@ from rig import Cluster, daybook
 from stored import Stored
 
 
-def restore_over(c: Cluster) -> None:
+def restore_over(c: Cluster, before_stop: Callable[[], object] = lambda: None) -> None:
     """Moves the cluster's folder to `original`, and runs a copy from its backup in its place."""
     db, backup = c.connect(), c.scratch / "backup"
     db.execute("CREATE TABLE t (note text); CREATE TABLE scans (scan bytea)")
     daybook("backup", "--config", c.config, "--to", backup).check_returncode()
     db.execute("INSERT INTO t VALUES ('ours')")
+    before_stop()
     c.stop("proj1", "log1")
     original = c.dir.rename(c.scratch / "original")
     log, projection = (f"127.0.0.1:{c.ports[it]}" for it in ("log1", "proj1"))

@@ -8,6 +8,7 @@ use crate::output::remark;
 
 mod allocator;
 mod archive;
+mod audit;
 mod backup;
 mod common;
 mod completions;
@@ -54,6 +55,7 @@ enum Command {
     Bench(Box<daybook_bench::Args>),
     Receipt(receipt::Args),
     Verify(verify::Args),
+    Audit(audit::Args),
     Archive(archive::Args),
     Backup(backup::Args),
     Restore(restore::Args),
@@ -99,6 +101,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Receipt(args) => receipt::run(args),
         Command::Verify(args) => verify::run(args),
+        Command::Audit(args) => audit::run(args),
         Command::Archive(args) => archive::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
