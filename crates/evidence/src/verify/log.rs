@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
+use daybook_format::excuse::Excuse;
 use daybook_format::protocol::Stretch;
-use daybook_format::{Entry, Hash, Position, Term, Timestamp, Tip};
+use daybook_format::{Entry, Hash, LogId, Position, Term, Timestamp, Tip};
 use daybook_proof::{Checkpoint, EntriesError, Frontier, TreeFiles, Walk};
+use daybook_value::{Context, Type, text};
 
 use super::stored_tree::StoredTree;
 use super::{Fault, Span};
@@ -28,6 +30,17 @@ pub struct LogFindings {
     pub compared: Position,
     /// How far the other copy has committed. Beyond `compared`, this one lags or was cut.
     pub other_committed: Position,
+    pub excuses: Vec<RecordedExcuse>,
+}
+
+/// An operator's statement that let the log go on without some replicas.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordedExcuse {
+    pub position: Position,
+    /// The entry's, in UTC.
+    pub time: String,
+    pub excused: Vec<LogId>,
+    pub reason: String,
 }
 
 pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings, Fault> {
@@ -48,6 +61,7 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
         other: against.other.map(|other| Walk::new(other, Tip::ORIGIN)),
         compared: compared.unwrap_or_default(),
         other_leaves: VecDeque::new(),
+        excuses: Vec::new(),
     };
     pass.meet_checkpoints()?;
     while pass.tip.position < log.last() {
@@ -62,10 +76,19 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     if stored_tree > last {
         return Err(Fault::Cut { last, size: stored_tree, witness: "its own tree" });
     }
-    let Pass { tip, checkpointed, compared, .. } = pass;
+    let Pass { tip, checkpointed, compared, excuses, .. } = pass;
     let (root, committed) = (pass.edge.root(), log.committed());
     let other_committed = against.other.map(LogCopy::committed).unwrap_or_default();
-    Ok(LogFindings { tip, root, committed, stored_tree, checkpointed, compared, other_committed })
+    Ok(LogFindings {
+        tip,
+        root,
+        committed,
+        stored_tree,
+        checkpointed,
+        compared,
+        other_committed,
+        excuses,
+    })
 }
 
 struct Pass<'a> {
@@ -81,6 +104,7 @@ struct Pass<'a> {
     /// How far both copies are committed. Beyond it they may rightly differ.
     compared: Position,
     other_leaves: VecDeque<Hash>,
+    excuses: Vec<RecordedExcuse>,
 }
 
 impl Pass<'_> {
@@ -99,13 +123,18 @@ impl Pass<'_> {
     }
 
     fn take(&mut self, position: Position, entry: &[u8]) -> Result<(), Fault> {
-        let header =
-            Entry::decode(entry).map_err(|cause| Fault::Undecodable { position, cause })?.header;
+        let undecodable = |cause| Fault::Undecodable { position, cause };
+        let Entry { header, body } = Entry::decode(entry).map_err(undecodable)?;
         if header.position != position {
             return Err(Fault::Misplaced { position, found: header.position });
         }
         if header.term < self.latest.0 || header.time < self.latest.1 {
             return Err(Fault::Backward(position));
+        }
+        if let Some(excuse) = Excuse::in_body(&body).map_err(undecodable)? {
+            let time = text::to_string(Type::TIMESTAMPTZ, &header.time.into(), &Context::default());
+            let (excused, reason) = (excuse.excused().collect(), body.label.reason.into());
+            self.excuses.push(RecordedExcuse { position, time, excused, reason });
         }
         let leaf = Hash::leaf(entry);
         (self.tip, self.latest) = (self.tip.extend_leaf(leaf), (header.term, header.time));
