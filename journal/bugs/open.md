@@ -5,8 +5,6 @@
 | Bug | What was tried |
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
-| W187 | A client that was told two forms loses its connection. The ledger that knows this starts again when it is full, and no fix of that was tried |
-| W243 | Unrelated changes no longer move a policy's lookups. Planning them by the snapshot's definitions was not tried |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
 | H43 | Designs were weighed, and none was built |
 | R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Other seeds still fail. The simulator also missed W233 in over 1,000 seeds when it was planted again |
