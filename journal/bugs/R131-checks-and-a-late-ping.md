@@ -16,3 +16,16 @@ Accepting every `40001` after a shown error would have been simpler, and would h
 **The ping.** It came 585 ms late, from a peer's earlier process, so the rule that drops pings out of order let it through. Its bounds were 585 ms wide, and drift had moved the known ones
 just outside them. `Clock::hear` took that for a clock that had been set, and kept the wide bounds, which then bore out a leader whose own clock was slow.
 A reading that may be older than the last one used is now ignored, whichever message brings it. A peer whose link turns slow is then unheard for no longer than the added delay.
+
+## A repeat's needless `40001`
+
+Seed 3002741747490929 failed after those fixes, and here the system was at fault. A repeat was given a stored `23514` with its values, inside a savepoint. Its role then lost `SELECT` on another table.
+A change of grants makes every open write run again, and so it did the repeat. The new run judged the stored error by today's privileges, and withheld its values, as it does once the role has lost anything.
+That differed from what the client had seen, so `ROLLBACK TO` got `40001`. Nothing was lost, and another try would have got the outcome. Real nodes showed the same.
+
+**Fix.** An error that a repeat's client has been given is not judged again: later runs from the same record take it as it was. That also covers values that were withheld, and that a new grant would show.
+With only that change to the repeat, the seed's try goes on to its stored `23505`.
+
+**Not taken.** Allowing that `40001` in the check would hide needless conflicts. Sparing a repeat the run after a change of schema would leave the other reasons to run again, such as the horizon.
+
+**Test.** The scenario `repeated-error-outlasts-loss-of-other-table`.

@@ -99,7 +99,7 @@ impl Work {
         self.request.asides.forget_after(self.steps.seen());
         self.schema_errors.forget_after(self.steps.seen());
         if is_at_fault {
-            self.steps.see(1);
+            self.see_error();
         } else if keeps_run {
             // Another run would be on a later snapshot, and a reader sees only one.
             self.run.reclaim();
@@ -142,7 +142,7 @@ impl Work {
                 "results are held"
             );
             self.attempts.rely_on_locks();
-            self.steps.see(1);
+            self.see_error();
         }
     }
 

@@ -30,6 +30,7 @@ impl Work {
     pub(super) fn new_run(&self, txn: Transaction) -> Result<Box<Attempt>> {
         let mut run = Box::new(Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
         run.reservation = self.request.reservation;
+        run.shown_errors.clone_from(&self.request.shown_errors);
         Ok(run)
     }
 

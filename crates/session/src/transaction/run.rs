@@ -15,6 +15,7 @@ use super::Binding;
 use super::mending::Sweep;
 use super::own_lookups::OwnLookups;
 use super::recheck::Recheck;
+use super::tries::ShownErrors;
 use crate::engine::Shared;
 use crate::host::{HostReads, is_drivers_query};
 use crate::job::{Job, Pace, Sight, Target};
@@ -153,6 +154,8 @@ pub struct Attempt {
     pub earlier: Earlier,
     /// The mark by which its try had reserved the id when the run began.
     pub reservation: Option<u32>,
+    /// Those that earlier runs have given.
+    pub shown_errors: ShownErrors,
     /// What each of a request's statements relied on, by the number of its job.
     pub permits: BTreeMap<u64, (Permit, Option<OwnLookups>)>,
     /// It is performing statements that an earlier run has.
@@ -176,6 +179,7 @@ impl Attempt {
             earlier_locks: 0,
             earlier: Earlier::default(),
             reservation: None,
+            shown_errors: ShownErrors::new(),
             permits: BTreeMap::new(),
             is_again: false,
             rechecks: Vec::new(),
@@ -202,6 +206,10 @@ impl Attempt {
             } else if let Earlier::Repeat(repeat) = &mut self.earlier {
                 let standing = (self.is_again, !self.savepoints.is_empty());
                 if let Some(answer) = repeat.answer(&order.job, fingerprint, standing) {
+                    if let Some(shown) = self.shown_errors.get(&(repeat.position, order.job.number))
+                    {
+                        return Err(shown.clone());
+                    }
                     return order.job.witness_repeat(repeat, answer, self.txn.snapshot()).map(Some);
                 }
                 if !self.admit_unrecorded(order, pace)? {
@@ -347,6 +355,7 @@ impl Attempt {
             // A request with an id streams nothing.
             earlier: Earlier::default(),
             reservation: self.reservation,
+            shown_errors: ShownErrors::new(),
             permits: BTreeMap::new(),
             is_again: false,
             rechecks: self.rechecks.clone(),

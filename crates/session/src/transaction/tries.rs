@@ -6,6 +6,8 @@
 //!   request has not failed, and the id is free again.
 //! - Any other try closes the id. That is an outcome too, so nothing can commit under it later.
 
+use std::collections::BTreeMap;
+
 use daybook_format::probe::planted;
 use daybook_format::{Label, Position};
 use daybook_projection::{CommitError, Transaction};
@@ -38,7 +40,13 @@ pub struct Try {
     pub commit_error: Option<SqlError>,
     /// Set if the error under way has been committed.
     pub logged: Option<Logged>,
+    pub shown_errors: ShownErrors,
 }
+
+/// The errors that a repeat's client has been given, by the position of the record and the number of
+/// the job. How much of a stored error is shown depends on today's privileges, so a later run takes
+/// these as they are. Otherwise a change of any grant could look like a conflict.
+pub type ShownErrors = BTreeMap<(Position, u64), SqlError>;
 
 /// How an error that has yet to leave is in the log.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,6 +77,15 @@ impl Work {
             self.request.first.get_or_insert(fingerprint);
         }
         fingerprint
+    }
+
+    /// Call as the client is given the error of the first step that it has not seen.
+    pub(super) fn see_error(&mut self) {
+        let Step { order, result } = &self.steps[self.steps.seen()];
+        if let (Some(repeat), Err(error)) = (self.repeat(), result) {
+            self.request.shown_errors.insert((repeat.position, order.job.number), error.clone());
+        }
+        self.steps.see(1);
     }
 
     pub fn has_reserved_id(&self) -> bool {
