@@ -10,6 +10,6 @@
 
 **What failed.** I first showed the bare `'-05:30'`. `make_timestamptz` refuses that, and the generated check of time zones caught it.
 
-**Cost.** As in 0.6.0, `AT TIME ZONE current_setting('TimeZone')` fails with `22023` in a session whose zone is a number. An older check is shown in that form.
+**Cost.** As in 0.6.0, `AT TIME ZONE current_setting('TimeZone')` fails with `22023` in a session whose zone is a number.
 
 **Test.** `upgrades/offset_zone_blinds_old_projection`.

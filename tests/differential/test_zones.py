@@ -75,7 +75,7 @@ def world(request: pytest.FixtureRequest, urls: tuple[str, str], pair: Pair) -> 
 
 
 def conditions(world: World) -> Iterator[tuple[str, bool]]:
-    """Each with whether its zone can be named, so that its definition must be shown."""
+    """Each with whether PostgreSQL has a way to name its zone."""
     for number in range(DEFINITIONS):
         is_nameable = number % 4 != 3
         yield world.generator.fill("{test}" if is_nameable else "{unnameable}"), is_nameable
@@ -160,19 +160,24 @@ def test_a_check_works_in_its_authors_zone(world: World) -> None:
         found = f"FROM pg_constraint WHERE conrelid = '{table}'::regclass AND conname = 'c'"
         shown = one(world.reader, f"SELECT pg_get_constraintdef(oid) {found}")
         bare = one(world.reader, f"SELECT pg_get_expr(conbin, conrelid) {found}")
-        assert shown == (bare and f"CHECK ({bare})")
-        if shown is None:
-            assert not is_nameable, test
-            continue
+        assert bare is not None and shown == f"CHECK ({bare})", test
         run(world.editor, f"ALTER TABLE {table} DROP CONSTRAINT c, ADD {shown}")
         assert accepted(world.writer, table, world.rows) == expected, f"{test}\n  {shown}"
-        assert_same_in_postgres(world, *(f"SELECT id, {it} FROM visit" for it in (test, bare)))
+        again = f"FROM pg_constraint WHERE conrelid = '{table}'::regclass AND contype = 'c'"
+        assert one(world.writer, f"SELECT pg_get_constraintdef(oid) {again}") == shown
+        written, kept = (f"SELECT id, {it} FROM visit" for it in (test, bare))
+        if is_nameable:
+            assert "daybook_time_zone" not in bare
+            assert_same_in_postgres(world, written, kept)
+        else:
+            run(world.postgres, f"SET TimeZone = '{world.zone}'")
+            assert rows_of(world.postgres, kept) == rows_of(world.postgres, written), bare
 
 
 def test_a_domains_check_works_in_its_authors_zone(world: World) -> None:
     others = {"seen": "VALUE", "done": "VALUE", "wall": "VALUE::timestamp"}
     others |= {"due": "DATE '2024-03-10'", "span": "INTERVAL '1 day'"}
-    for test, is_nameable in conditions(world):
+    for test, _ in conditions(world):
         for column, instead in others.items():
             test = test.replace(column, instead)
         kept = f"SELECT id FROM (SELECT id, seen AS value FROM visit) v WHERE {test} IS NOT FALSE"
@@ -185,9 +190,7 @@ def test_a_domains_check_works_in_its_authors_zone(world: World) -> None:
             shown = one(world.reader, f"SELECT pg_get_constraintdef(oid) {found}")
             run(saver, "DROP TABLE t; DROP DOMAIN moment")
             assert got == expected, f"{test}\n  {definition}"
-            if shown is None:
-                assert not is_nameable, test
-                break
+            assert shown is not None, test
             definition = shown
 
 
@@ -201,15 +204,14 @@ def test_a_policy_works_in_its_authors_zone(world: World) -> None:
     run(world.author, "ALTER TABLE visit ENABLE ROW LEVEL SECURITY")
     run(world.reader, "SET ROLE visitor")
     lookup = "EXISTS (SELECT FROM open_day WHERE day = seen::date)"
-    for test, is_nameable in [*conditions(world), (lookup, True)]:
+    for test, _ in [*conditions(world), (lookup, True)]:
         expected = rows_of(world.author, f"SELECT id FROM visit WHERE {test}")
         run(world.author, f"CREATE POLICY p ON visit USING ({test})")
         assert rows_of(world.reader, "SELECT id FROM visit") == expected, test
         shown = one(world.writer, "SELECT qual FROM pg_policies WHERE tablename = 'visit'")
-        assert shown is not None or not is_nameable, test
-        if shown is not None:
-            run(world.editor, f"ALTER POLICY p ON visit USING ({shown})")
-            assert rows_of(world.reader, "SELECT id FROM visit") == expected, f"{test}\n  {shown}"
+        assert shown is not None, test
+        run(world.editor, f"ALTER POLICY p ON visit USING ({shown})")
+        assert rows_of(world.reader, "SELECT id FROM visit") == expected, f"{test}\n  {shown}"
         run(world.author, "DROP POLICY p ON visit")
 
 
@@ -248,6 +250,13 @@ def pg_dump(url: str, zone: str, *options: str) -> subprocess.CompletedProcess[s
     return subprocess.run(command, env=env, capture_output=True, text=True, check=False)
 
 
+def restore(url: str, dump: str) -> None:
+    script = dump.replace("SET transaction_timeout = 0;\n", "")
+    command = ["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-o", os.devnull, url]
+    env = os.environ | {"PGTZ": "Pacific/Chatham"}
+    subprocess.run(command, input=script, env=env, text=True, check=True)
+
+
 def test_a_dump_means_the_same_in_any_zone(world: World, urls: tuple[str, str]) -> None:
     queries = [world.generator.fill(form) for form in QUERIES + UNNAMEABLE_QUERIES]
     for number, query in enumerate(queries):
@@ -258,12 +267,9 @@ def test_a_dump_means_the_same_in_any_zone(world: World, urls: tuple[str, str]) 
     kept = accepted(world.author, "t", world.rows)
     dump = pg_dump(world.url, "Asia/Kathmandu", "--table=v*", "--table=t")
     assert dump.returncode == 0, dump.stderr
-    script = dump.stdout.replace("SET transaction_timeout = 0;\n", "")
     for url, db in zip(urls, (world.editor, world.postgres), strict=True):
         run(db, "DROP TABLE IF EXISTS t; DROP TABLE visit CASCADE")
-        restore = ["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-o", os.devnull, url]
-        env = os.environ | {"PGTZ": "Pacific/Chatham"}
-        subprocess.run(restore, input=script, env=env, text=True, check=True)
+        restore(url, dump.stdout)
     assert [rows_of(world.reader, f"SELECT * FROM v{it}") for it in range(len(queries))] == expected
     assert accepted(world.writer, "t", world.rows) == kept
     for number, query in enumerate(queries[: len(QUERIES)]):
@@ -271,12 +277,79 @@ def test_a_dump_means_the_same_in_any_zone(world: World, urls: tuple[str, str]) 
     assert accepted(world.postgres, "t", world.rows) == kept
 
 
-def test_a_check_that_cannot_name_its_zone_is_dumped_only_in_that_zone(
-    urls: tuple[str, str], pair: Pair
+def test_checks_that_cannot_name_their_zones_are_dumped_together(
+    world: World, urls: tuple[str, str]
 ) -> None:
-    run(pair.daybook, "SET TimeZone = 'Asia/Tokyo'")
-    run(pair.daybook, "CREATE TABLE t (seen timestamptz CHECK (seen::text LIKE '2024%'))")
-    run(pair.daybook, "CREATE TABLE other (n int CHECK (n > 0))")
-    assert "PGTZ=Asia/Tokyo" in pg_dump(urls[0], "UTC").stderr
-    assert "2024%" in pg_dump(urls[0], "Asia/Tokyo").stdout
-    assert "(n > 0)" in pg_dump(urls[0], "UTC", "--exclude-table=t").stdout
+    authors = {"t0": world.author, "t1": world.reader}
+    for table, author in authors.items():
+        test = world.generator.fill("{unnameable}")
+        run(author, f"CREATE TABLE {table} ({COLUMNS}, CHECK ({test}))")
+    kept = [accepted(author, table, world.rows) for table, author in authors.items()]
+    dump = pg_dump(world.url, "Asia/Kathmandu", "--table=t?")
+    assert dump.returncode == 0, dump.stderr
+    run(world.editor, "DROP TABLE t0, t1")
+    for url in urls:
+        restore(url, dump.stdout)
+    assert [accepted(world.writer, table, world.rows) for table in authors] == kept
+
+
+def test_a_check_that_follows_its_writer_still_does_when_saved_again(world: World) -> None:
+    """Release 0.6.0 stored every check so, with only its constants in its author's zone."""
+    constant, test = f"'{world.generator.time()}'", world.generator.fill("{unnameable}")
+    instant = one(world.author, f"SELECT {constant}::timestamptz::text")
+    own = f"SELECT id FROM visit WHERE ((seen > '{instant}') = (seen::text < '2024-03-10 12'))"
+    cases = [(f"(seen > {constant}) = (seen::text < '2024-03-10 12')", own), (test, None)]
+    for written, query in cases:
+        note = f"'daybook_constants_zone={world.zone}' IS NOT NULL"
+        run(
+            world.editor,
+            f"CREATE TABLE t ({COLUMNS}, CHECK (CASE WHEN {note} THEN {written} END))",
+        )
+        found = "FROM pg_constraint WHERE conrelid = 't'::regclass AND contype = 'c'"
+        shown = one(world.reader, f"SELECT pg_get_constraintdef(oid) {found}")
+        run(world.reader, f"CREATE TABLE copy ({COLUMNS}, {shown})")
+        for writer in (world.writer, world.author):
+            expected = accepted(writer, "t", world.rows)
+            assert query is None or expected == rows_of(writer, query)
+            assert accepted(writer, "copy", world.rows) == expected, shown
+        run(world.editor, "DROP TABLE t, copy")
+
+
+def test_a_note_of_the_zone_survives_edits_and_postgresql(pair: Pair) -> None:
+    db, note = pair.daybook, "CASE WHEN 'daybook_time_zone={}' IS NOT NULL THEN {} END"
+    tokyo = note.format("Asia/Tokyo", "seen::text LIKE '%+09'")
+    run(pair.postgres, f"CREATE TABLE t (seen timestamptz CONSTRAINT c CHECK ({tokyo}))")
+    find = "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conname = 'c'"
+    returned = one(pair.postgres, find)
+    run(db, "SET TimeZone = 'UTC'")
+    for test in (tokyo, f"seen IS NOT NULL AND {tokyo}", returned):
+        run(db, f"CREATE TABLE t (seen timestamptz CHECK ({test})); INSERT INTO t VALUES (now())")
+        run(db, "DROP TABLE t")
+    run(db, "CREATE TABLE t (seen timestamptz)")
+    constants = tokyo.replace("time_zone", "constants_zone")
+    for sql in (
+        f"ALTER TABLE t ADD CHECK ({tokyo} AND {note.format('UTC', 'true')})",
+        f"ALTER TABLE t ADD CHECK ({note.format('Nowhere', 'true')})",
+        f"ALTER TABLE t ALTER seen SET DEFAULT {note.format('UTC', 'now()')}",
+        f"CREATE POLICY p ON t USING ({constants})",
+    ):
+        result = ask(db, sql)
+        assert isinstance(result, Refusal) and result.state == "22023", sql
+
+
+def test_a_constant_that_is_both_text_and_an_instant_keeps_its_zone(world: World) -> None:
+    test = "'2024-03-10 12:00' BETWEEN {} AND '2025'::text"
+    run(world.author, f"CREATE TABLE t ({COLUMNS}, late bool DEFAULT ({test.format('now()')}))")
+    run(world.author, f"CREATE UNIQUE INDEX late ON t (({test.format('seen')})) WHERE false")
+    run(
+        world.author,
+        f"ALTER TABLE t ADD made bool GENERATED ALWAYS AS ({test.format('seen')}) STORED",
+    )
+    dump = pg_dump(world.url, "Asia/Kathmandu", "--table=t")
+    assert dump.returncode == 0, dump.stderr
+    run(world.editor, "DROP TABLE t")
+    restore(world.url, dump.stdout)
+    assert pg_dump(world.url, "UTC", "--table=t").stdout.count("daybook_constants_zone=") == 3
+    run(world.writer, "INSERT INTO t (id, seen) SELECT id, seen FROM visit")
+    expected = rows_of(world.author, f"SELECT id, {test.format('seen')} FROM visit")
+    assert rows_of(world.reader, "SELECT id, made FROM t") == expected

@@ -1,5 +1,5 @@
 //! Definitions as SQL, in the spelling that tools parse. A relation gets its schema if the path
-//! would not find it. A definition is `None` if no text would mean the same when it is saved again.
+//! would not find it.
 
 use daybook_catalog::{
     Action, Check, Column, Constraint as KeyKind, Domain, Formula, Index, Table, Timing, View,
@@ -20,36 +20,26 @@ fn column_list(table: &Table, places: &[usize]) -> String {
 fn shown<'a>(
     listing: Listing<'a>,
     stored: &str,
-    respell: impl FnOnce(Portable<'a>) -> Result<Option<String>>,
-) -> Result<Option<String>> {
-    listing.portable().map_or_else(|| Ok(Some(stored.to_owned())), respell)
+    respell: impl FnOnce(Portable<'a>) -> Result<String>,
+) -> Result<String> {
+    listing.portable().map_or_else(|| Ok(stored.to_owned()), respell)
 }
 
 /// As PostgreSQL prints one: in brackets, unless it is a name, a constant or a call.
-pub fn formula(
-    listing: Listing,
-    table: &Table,
-    formula: &Formula,
-    ty: Type,
-) -> Result<Option<String>> {
+pub fn formula(listing: Listing, table: &Table, formula: &Formula, ty: Type) -> Result<String> {
     let text = shown(listing, &formula.expression, |it| it.formula(table, formula, ty))?;
-    let Some(text) = text else { return Ok(None) };
     use ast::Expr::{Function, Identifier, Value};
     let is_whole = matches!(parse_expr(&text)?, Identifier(_) | Value(_) | Function(_));
-    Ok(Some(if is_whole { text } else { format!("({text})") }))
+    Ok(if is_whole { text } else { format!("({text})") })
 }
 
-pub fn index_column(
-    listing: Listing,
-    table: &Table,
-    column: &IndexColumn,
-) -> Result<Option<String>> {
+pub fn index_column(listing: Listing, table: &Table, column: &IndexColumn) -> Result<String> {
     let Source::Expression(expression) = column.source else {
-        return Ok(Some(quote_identifier(column.name)));
+        return Ok(quote_identifier(column.name));
     };
-    let Some(text) = formula(listing, table, expression, column.ty)? else { return Ok(None) };
+    let text = formula(listing, table, expression, column.ty)?;
     let is_call = matches!(parse_expr(&text)?, ast::Expr::Function(_));
-    Ok(Some(if is_call { text } else { format!("({text})") }))
+    Ok(if is_call { text } else { format!("({text})") })
 }
 
 fn predicate_of(index: &Index) -> Option<&Formula> {
@@ -57,18 +47,18 @@ fn predicate_of(index: &Index) -> Option<&Formula> {
 }
 
 pub fn predicate(listing: Listing, table: &Table, index: &Index) -> Result<Option<String>> {
-    predicate_of(index).map_or(Ok(None), |it| formula(listing, table, it, Type::Bool))
+    predicate_of(index).map(|it| formula(listing, table, it, Type::Bool)).transpose()
 }
 
-fn indexed_columns(listing: Listing, table: &Table, index: &Index) -> Result<Option<String>> {
+fn indexed_columns(listing: Listing, table: &Table, index: &Index) -> Result<String> {
     let mut all = Vec::new();
     for (position, column) in key_columns(table, index).iter().enumerate() {
         let class = index.classes.get(&position).map_or(String::new(), |name| format!(" {name}"));
         let order = if column.is_descending { " DESC" } else { "" };
-        let Some(text) = index_column(listing, table, column)? else { return Ok(None) };
+        let text = index_column(listing, table, column)?;
         all.push(format!("{text}{class}{order}"));
     }
-    Ok(Some(all.join(", ")))
+    Ok(all.join(", "))
 }
 
 fn include_clause(table: &Table, index: &Index) -> String {
@@ -83,11 +73,12 @@ impl<'a> Listing<'a> {
         self.server.map(|server| Portable {
             catalog: self.catalog,
             extensions: server.names(),
-            dump: self.dump.map(|_| server.zone()),
+            is_for_dump: self.dump.is_some(),
         })
     }
 }
 
+/// `None` if no text would mean the same when it is saved again.
 pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
     let Some((server, portable)) = listing.server.zip(listing.portable()) else { return Ok(None) };
     if !server.edition()?.is_corrected() && listing.dump.is_none() {
@@ -105,47 +96,39 @@ pub fn view(listing: Listing, view: &View) -> Result<Option<String>> {
 }
 
 /// For a serial column it is a call of `nextval`, and for a generated one its expression.
-pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Option<String>> {
+pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<String> {
     if let Some(serial) = Sequence::of(table, column) {
         let name = listing.spelling(&table.schema, &serial.name).replace('\'', "''");
-        return Ok(Some(format!("nextval('{name}'::regclass)")));
+        return Ok(format!("nextval('{name}'::regclass)"));
     }
     if let Some(generated) = &column.generated {
         return formula(listing, table, generated, column.ty);
     }
-    let Some(text) = &column.default else { return Ok(Some(String::new())) };
+    let Some(text) = &column.default else { return Ok(String::new()) };
     shown(listing, text, |it| it.default(table, column, text))
 }
 
 pub fn domain_default(listing: Listing, domain: &Domain) -> Result<Option<String>> {
     let Some(text) = &domain.value.default else { return Ok(None) };
-    shown(listing, text, |it| it.domain_default(domain, text))
+    shown(listing, text, |it| it.domain_default(domain, text)).map(Some)
 }
 
 /// A check's condition.
-pub fn check(listing: Listing, table: &Table, check: &Check) -> Result<Option<String>> {
+pub fn check(listing: Listing, table: &Table, check: &Check) -> Result<String> {
     shown(listing, &check.expression, |it| it.check(table, check))
 }
 
 /// A check's condition.
-pub fn domain_check(listing: Listing, domain: &Domain, check: &Check) -> Result<Option<String>> {
+pub fn domain_check(listing: Listing, domain: &Domain, check: &Check) -> Result<String> {
     shown(listing, &check.expression, |it| it.domain_check(domain, check))
 }
 
 /// Only the pretty form may leave out the schema.
-pub fn index(
-    listing: Listing,
-    table: &Table,
-    index: &Index,
-    is_pretty: bool,
-) -> Result<Option<String>> {
-    let Some(columns) = indexed_columns(listing, table, index)? else { return Ok(None) };
-    let condition = match (predicate_of(index), predicate(listing, table, index)?) {
-        (None, _) => String::new(),
-        (_, Some(text)) => format!(" WHERE {text}"),
-        (_, None) => return Ok(None),
-    };
-    Ok(Some(format!(
+pub fn index(listing: Listing, table: &Table, index: &Index, is_pretty: bool) -> Result<String> {
+    let columns = indexed_columns(listing, table, index)?;
+    let condition =
+        predicate(listing, table, index)?.map_or(String::new(), |it| format!(" WHERE {it}"));
+    Ok(format!(
         "CREATE {}INDEX {} ON {} USING btree ({columns}){}{condition}",
         if index.unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
@@ -154,7 +137,7 @@ pub fn index(
             false => table.qualified_name().quoted(),
         },
         include_clause(table, index),
-    )))
+    ))
 }
 
 /// An action's letter in `pg_constraint`, and its words.
@@ -182,10 +165,7 @@ pub fn constraint(
                 include_clause(table, index)
             )
         }
-        Constraint::Check(own) => {
-            let Some(test) = check(listing, table, own)? else { return Ok(None) };
-            format!("CHECK ({test})")
-        }
+        Constraint::Check(own) => format!("CHECK ({})", check(listing, table, own)?),
         Constraint::Foreign(foreign) => {
             let Some((parent, places)) = listing.parent(foreign) else { return Ok(None) };
             let on = |event, chosen| match chosen {

@@ -91,7 +91,7 @@ pub static FUNCTIONS: &[Function] = &[
             && let Some(domain) = defined.as_domain()
         {
             let test = definitions::domain_check(listing, domain, check)?;
-            return Ok(test.map(|test| format!("CHECK ({test})")).into());
+            return Ok(format!("CHECK ({test})").into());
         }
         let found = listing.constraint(int(&args[0]));
         let text = found.map(|(table, it)| definitions::constraint(listing, table, &it));

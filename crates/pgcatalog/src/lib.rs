@@ -114,8 +114,6 @@ pub struct Listing<'a> {
 pub trait Server: Sync {
     fn names(&self) -> &dyn Extensions;
     fn edition(&self) -> Result<Edition>;
-    /// That of the session which asks.
-    fn zone(&self) -> &daybook_value::TimeZone;
 }
 
 impl Host for Listing<'_> {

@@ -41,9 +41,9 @@ mod tree;
 mod view;
 
 pub use bind::{
-    Aim, Binder, Bound, ColumnUse, HostCall, NamedType, Portable, Purpose, RelationUse, Typed,
-    bind_policy, implied_name, is_catalog_name, is_value_word, qualified_name, shown_definition,
-    type_from,
+    Aim, Binder, Bound, ColumnUse, HostCall, NamedType, Portable, Purpose, Reach, RelationUse,
+    Typed, bind_policy, implied_name, is_catalog_name, is_value_word, qualified_name,
+    shown_definition, take_zone_note, take_zone_query, type_from,
 };
 pub use earlier::{Earlier, EarlierPoints};
 pub use edition::Edition;

@@ -47,5 +47,5 @@ fn shown(listing: Listing, table: &Table, condition: &Option<Condition>) -> Resu
             .with_hint("Give it its condition again, with ALTER POLICY."));
         }
     };
-    Ok(text.map(|text| format!("({text})")).into())
+    Ok(format!("({text})").into())
 }

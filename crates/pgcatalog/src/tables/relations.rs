@@ -255,7 +255,7 @@ fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
         Source::Expression(formula) => Some(definitions::formula(listing, table, formula, it.ty)),
         Source::Column(_) => None,
     });
-    let expressions = expressions.collect::<Result<Option<Vec<_>>>>()?;
+    let expressions = expressions.collect::<Result<Vec<_>>>()?;
     Ok(row![
         index_oid(table.id, index.space),
         oid_of(table.id),
@@ -268,7 +268,7 @@ fn index_row(listing: Listing, table: &Table, index: &Index) -> Result<Row> {
         array(keys.iter().map(|it| collation(it.ty))),
         array(keys.iter().map(|_| DEFAULT_OPCLASS)),
         array(keys.iter().map(|it| if it.is_descending { DESCENDING } else { 0 })),
-        expressions.filter(|all| !all.is_empty()).map(|all| all.join(", ")),
+        (!expressions.is_empty()).then(|| expressions.join(", ")),
         definitions::predicate(listing, table, index)?,
     ])
 }

@@ -51,7 +51,7 @@ pub use self::policy::{Aim, bind_policy};
 use self::scope::{Clause, Column, Level, Scope};
 pub use self::select::implied_name;
 use self::shown::Meanings;
-pub use self::shown::{Portable, shown_definition};
+pub use self::shown::{Portable, Reach, shown_definition, take_zone_note, take_zone_query};
 pub use self::table::is_catalog_name;
 pub use self::types::NamedType;
 use crate::limits::{MAX_SLOTS, MAX_STAGES, MAX_TERMS};

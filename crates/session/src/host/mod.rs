@@ -316,10 +316,6 @@ impl Server for SessionHost<'_> {
     fn edition(&self) -> Result<Edition> {
         self.view.edition()
     }
-
-    fn zone(&self) -> &TimeZone {
-        &self.job.settings.zone
-    }
 }
 
 impl Host for SessionHost<'_> {

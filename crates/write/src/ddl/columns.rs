@@ -5,7 +5,7 @@
 
 use daybook_catalog::{Column, Identity, QualifiedName, Table};
 use daybook_format::{Space, row};
-use daybook_query::{Expr, NamedType, identifier, parse_expr, type_from};
+use daybook_query::{Expr, NamedType, Reach, identifier, parse_expr, type_from};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Type, Value, cell};
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
@@ -228,13 +228,14 @@ impl Editor<'_, '_> {
     }
 
     pub(super) fn set_plain_default(&self, column: &mut Column, default: &ast::Expr) -> Result<()> {
+        let (ref default, zone) = self.zoned(default, Reach::Constants, "a default")?;
         let mut binder = self.definition_binder();
         binder.expr_as(default, column.ty)?;
         let bound = binder.finish()?;
         bound.check_names_nothing("a default")?;
         self.check_storable(default, &bound, "a default")?;
         column.default = Some(stored_text(default, parse_expr)?);
-        (column.default_zone, column.default_reading) = (self.zone(), self.reading()?);
+        (column.default_zone, column.default_reading) = (zone, self.reading()?);
         bind_default(&self.catalog, self.run.extensions, column).map(drop)
     }
 

@@ -151,19 +151,14 @@ impl Editor<'_, '_> {
         };
         let mut table = self.table(id);
         limits::check(table.checks.len() + 1, MAX_INDEXES, "a table", "checks")?;
+        let (ref test, zone, reading) = self.zoned_check(test)?;
         let expression = checks::stored(&self.catalog, self.run.extensions, &table, test)?;
         let mut binder = self.definition_binder();
         binder.add_table(&table.clone().into(), &table.name)?;
         binder.condition(test)?;
         self.check_storable(test, &binder.finish()?, "a check")?;
-        let mut check = Check {
-            name: String::new(),
-            expression,
-            zone: self.zone(),
-            reading: self.reading()?,
-            not_valid,
-            comment: None,
-        };
+        let mut check =
+            Check { name: String::new(), expression, zone, reading, not_valid, comment: None };
         let read = bind_check(&self.catalog, self.run.extensions, &table, &check)?.places;
         let named_after = if read.len() == 1 { &read[..] } else { &[] };
         check.name = constraint_name(&table, name.as_ref(), named_after, "check")?;

@@ -188,7 +188,7 @@ impl Editor<'_, '_> {
             let message = format!("constraint \"{name}\" for domain \"{own_name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
-        let (table, zone, reading) = (domain.as_table(), self.zone(), self.reading()?);
+        let (table, (ref test, zone, reading)) = (domain.as_table(), self.zoned_check(test)?);
         let expression = checks::stored(&self.catalog, self.run.extensions, &table, test)?;
         let check = Check { name, expression, zone, reading, not_valid: false, comment: None };
         bind_check(&self.catalog, self.run.extensions, &table, &check)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daybook_catalog::{Catalog, Formula, Table};
-use daybook_query::{BoundFormula, BoundIndex, Yield, parse_expr};
+use daybook_query::{BoundFormula, BoundIndex, Reach, Yield, parse_expr};
 use daybook_value::{Result, SqlError};
 use sqlparser::ast;
 
@@ -16,7 +16,8 @@ impl Editor<'_, '_> {
         written: &ast::Expr,
         wanted: Yield,
     ) -> Result<(Formula, BoundFormula)> {
-        let zone = self.zone();
+        let (ref written, zone) =
+            self.zoned(written, Reach::Constants, "an index or a generated column")?;
         BoundFormula::check_new(self.definition_binder(), table, (written, &zone), wanted)?;
         let expression = stored_text(&checks::unqualified(unnested(written).clone()), parse_expr)?;
         let formula = Formula { expression, zone, reading: self.reading()? };

@@ -36,6 +36,7 @@ mod truncate;
 mod types;
 mod validate;
 mod views;
+mod zones;
 
 use std::fmt::Display;
 

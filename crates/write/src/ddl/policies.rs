@@ -7,7 +7,7 @@ use daybook_catalog::{
     Catalog, Command, Condition, Policy, Privileges, RoleId, RowSecurity, Source, Table,
 };
 use daybook_format::Space;
-use daybook_query::{bind_policy, identifier, parse_expr};
+use daybook_query::{Reach, bind_policy, identifier, parse_expr};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast::{self, CreatePolicyCommand as For};
 
@@ -149,11 +149,10 @@ impl Editor<'_, '_> {
         Ok(())
     }
 
-    fn condition(&self, table: &Arc<Table>, mut written: &ast::Expr) -> Result<Condition> {
+    fn condition(&self, table: &Arc<Table>, written: &ast::Expr) -> Result<Condition> {
+        let (written, zone) = self.zoned(written, Reach::Whole, "a policy")?;
         // Each dump would add a pair of brackets.
-        while let ast::Expr::Nested(inner) = written {
-            written = inner;
-        }
+        let written = super::formulas::unnested(&written);
         let mut binder = self.definition_binder();
         binder.add_table(table, &table.name)?;
         binder.condition(written)?;
@@ -170,7 +169,7 @@ impl Editor<'_, '_> {
         let sources = Vec::from_iter(sources.map(Source::of));
         let mut condition = Condition {
             sql: stored_text(written, parse_expr)?,
-            zone: self.zone(),
+            zone,
             reading: self.reading()?,
             table: Source::of(&Table::clone(table).into()),
             path: self.path_to(&sources)?,

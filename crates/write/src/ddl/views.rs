@@ -8,6 +8,7 @@ use daybook_catalog::{
 use daybook_format::Space;
 use daybook_query::{
     Binder, Portable, identifier, is_catalog_name, is_read_whole, parse_query, shown_definition,
+    take_zone_query,
 };
 use daybook_value::{Reading, Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -50,7 +51,7 @@ impl Editor<'_, '_> {
             return self.skip_if(*if_not_exists, already_exists(&name.name));
         }
         let (given, mut query) = (stored_text(query, parse_query)?, query.clone());
-        let zone = Portable::take_zone(&mut query)?.map_or(self.zone(), |it| it.name().to_owned());
+        let zone = take_zone_query(&mut query)?.map_or(self.zone(), |it| it.name().to_owned());
         let (query, sql) = (&query, query.to_string());
         // A definition that is only given again keeps its meaning, and so its types.
         let same = replaced.as_ref().and_then(Relation::as_view).filter(|old| old.sql == sql);
@@ -156,7 +157,8 @@ impl Editor<'_, '_> {
             return Ok(false);
         };
         Ok(in_own_zone == sql && view.zone_name() == zone
-            || Portable { catalog, extensions, dump: None }.view(view, &in_own_zone)? == sql)
+            || Portable { catalog, extensions, is_for_dump: false }.view(view, &in_own_zone)?
+                == sql)
     }
 
     /// It keeps its stored text, so that its grants go on covering its past.

@@ -10,6 +10,7 @@ mod policy;
 mod portable;
 mod respell;
 mod zone_naming;
+mod zone_notes;
 mod zone_uses;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ use sqlparser::ast;
 pub(super) use self::meanings::Meanings;
 pub use self::portable::Portable;
 use self::respell::{Naming, Respelling, Strings, name_outputs, spell_out_tables};
+pub use self::zone_notes::{Reach, take_zone_note, take_zone_query};
 use super::cte::copy_syntax;
 use super::{Binder, OpenView};
 use crate::{Extensions, lineage, parse_query};

@@ -2,7 +2,8 @@
 //!
 //! A definition is stored as text, beside its author's time zone. What is shown has only the text. So
 //! each constant that is an instant gets its offset, as PostgreSQL would have stored it, and each cast
-//! or call that reads the zone names it. A dump also gets what PostgreSQL needs to read it alike.
+//! or call that reads the zone names it. If some part cannot, a note gives the zone of the whole.
+//! A dump also gets what PostgreSQL needs to read it alike.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,11 +14,12 @@ use daybook_catalog::{
     Catalog, Check, Column, Condition, Domain, Formula, QualifiedName, Table, View, ViewColumn,
 };
 use daybook_format::Space;
-use daybook_value::{Result, SqlError, TimeZone, Type, interrupt, quote_identifier};
+use daybook_value::{Result, TimeZone, Type, interrupt, quote_identifier};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
 use super::casts::{add_casts, type_name};
-use super::zone_naming::{NamedZone, name_zone, take_zone_query, with_zone_query};
+use super::zone_naming::{NamedZone, name_zone};
+use super::zone_notes::{Reach, with_zone_note, with_zone_query};
 use super::zone_uses::ZoneUses;
 use super::{Meanings, Trial, grammar};
 use crate::bind::{Binder, OpenView};
@@ -27,8 +29,7 @@ use crate::{Extensions, parse_expr, parse_query};
 pub struct Portable<'a> {
     pub catalog: &'a Catalog,
     pub extensions: &'a dyn Extensions,
-    /// If the text is for a dump, the time zone of the session that makes it.
-    pub dump: Option<&'a TimeZone>,
+    pub is_for_dump: bool,
 }
 
 /// Whose time zone a definition works in. Its constants are always read in its author's.
@@ -82,7 +83,7 @@ impl Portable<'_> {
         let bind = |sql: &str, uses| self.trial((Some(view.id), None), zone, sql, uses);
         let Spelt { mut text, needs_zone } =
             self.respell(shown, (zone, Zoning::Author), parse_query, bind)?;
-        if self.dump.is_some()
+        if self.is_for_dump
             && !self.prerequisites(view)?.keyed.is_empty()
             && let Some(typed) = self.with_own_types(view, &text)
             && bind(&typed, ZoneUses::default())?.is_some()
@@ -90,11 +91,6 @@ impl Portable<'_> {
             text = typed;
         }
         if needs_zone { with_zone_query(&text, zone) } else { Ok(text) }
-    }
-
-    /// Takes off a query the `WITH` query that [`Portable::view`] may add, and gives its zone.
-    pub fn take_zone(query: &mut ast::Query) -> Result<Option<TimeZone>> {
-        take_zone_query(query)
     }
 
     /// A view that relies on a key is restored as a stub with the types that it has here. The query
@@ -118,32 +114,31 @@ impl Portable<'_> {
         (!text.ends_with(&end)).then(|| start + text + &end)
     }
 
-    /// This and the methods below give `None` if no text means the same from every zone.
-    pub fn check(self, table: &Table, check: &Check) -> Result<Option<String>> {
+    pub fn check(self, table: &Table, check: &Check) -> Result<String> {
         self.of_table(table, &check.expression, Type::Bool, zoning_of(check))
     }
 
-    pub fn default(self, table: &Table, column: &Column, text: &str) -> Result<Option<String>> {
+    pub fn default(self, table: &Table, column: &Column, text: &str) -> Result<String> {
         let zoning = (&*column.default_zone, Zoning::ConstantsOnly);
         self.after_default(self.of_table(table, text, column.ty, zoning)?)
     }
 
-    pub fn domain_check(self, domain: &Domain, check: &Check) -> Result<Option<String>> {
+    pub fn domain_check(self, domain: &Domain, check: &Check) -> Result<String> {
         self.over((None, &row_of(domain)), &check.expression, Type::Bool, zoning_of(check))
     }
 
-    pub fn domain_default(self, domain: &Domain, text: &str) -> Result<Option<String>> {
+    pub fn domain_default(self, domain: &Domain, text: &str) -> Result<String> {
         let zoning = (&*domain.value.default_zone, Zoning::ConstantsOnly);
         self.after_default(self.over((None, &row_of(domain)), text, domain.value.ty, zoning)?)
     }
 
     /// Its value has type `ty`.
-    pub fn formula(self, table: &Table, formula: &Formula, ty: Type) -> Result<Option<String>> {
+    pub fn formula(self, table: &Table, formula: &Formula, ty: Type) -> Result<String> {
         self.of_table(table, &formula.expression, ty, (&formula.zone, Zoning::ConstantsOnly))
     }
 
     /// `text` is the policy's [`Portable::condition`].
-    pub fn policy(self, table: &Table, of: &Condition, text: &str) -> Result<Option<String>> {
+    pub fn policy(self, table: &Table, of: &Condition, text: &str) -> Result<String> {
         let from = (Some(table.id), &*table.qualified_name().quoted());
         self.over(from, text, Type::Bool, (&of.zone, Zoning::Author))
     }
@@ -155,13 +150,13 @@ impl Portable<'_> {
         text: &str,
         ty: Type,
         zoning: (&str, Zoning),
-    ) -> Result<Option<String>> {
+    ) -> Result<String> {
         let bound =
             || self.over((Some(table.id), &table.qualified_name().quoted()), text, ty, zoning);
         // A catalog lists every check and default at once, and most have nothing to do with time.
-        if self.dump.is_none() && !may_have_time(table, text, ty) {
-            debug_assert!(bound().ok().is_none_or(|it| it.as_deref() == Some(text)), "{text}");
-            return Ok(Some(text.to_owned()));
+        if !self.is_for_dump && !may_have_time(table, text, ty) {
+            debug_assert!(bound().ok().is_none_or(|it| it == text), "{text}");
+            return Ok(text.to_owned());
         }
         bound()
     }
@@ -172,26 +167,15 @@ impl Portable<'_> {
         text: &str,
         ty: Type,
         (zone, zoning): (&str, Zoning),
-    ) -> Result<Option<String>> {
+    ) -> Result<String> {
         let ty = nameable(ty);
         let bind = |text: &str, uses| {
             let sql = format!("SELECT CAST(({text}) AS {ty}) FROM {from}");
             self.trial((id, None), zone, &sql, uses)
         };
         let Spelt { text, needs_zone } = self.respell(text, (zone, zoning), parse_expr, bind)?;
-        match self.dump {
-            _ if !needs_zone => Ok(Some(text)),
-            None => Ok(None),
-            // A dump cannot leave it out, so its maker must know which zone to restore in.
-            Some(own) if own.name() == zone || zoning == Zoning::Writer => Ok(Some(text)),
-            Some(own) => Err(SqlError::unsupported(format_args!(
-                "dumping {text} in time zone {}, though it works in {zone},",
-                own.name()
-            ))
-            .with_hint(format!(
-                "Dump and restore with PGTZ={zone}, or name the zone with AT TIME ZONE."
-            ))),
-        }
+        let reach = if zoning == Zoning::Author { Reach::Whole } else { Reach::Constants };
+        Ok(if needs_zone { with_zone_note(&text, zone, reach) } else { text })
     }
 
     fn respell<T: VisitMut + Display>(
@@ -206,7 +190,7 @@ impl Portable<'_> {
             Ok(bind(text)?.map(|it| it.meanings.zones).unwrap_or_default())
         };
         let mut text = text.to_owned();
-        if self.dump.is_some() {
+        if self.is_for_dump {
             text = if_same(&text, parse, bind, |tree, _| grammar::conform(tree))?;
             text = if_same(&text, parse, bind, |tree, trial| {
                 add_casts(tree, trial.meanings.casts.clone(), self.catalog);
@@ -214,7 +198,7 @@ impl Portable<'_> {
         }
         let mut uses = uses_of(&text)?;
         // PostgreSQL may not know a zone that a constant names.
-        if uses.constants > 0 || self.dump.is_some() {
+        if uses.constants > 0 || self.is_for_dump {
             text = with_offsets(text, parse, bind)?;
             uses = uses_of(&text)?;
         }
@@ -222,7 +206,8 @@ impl Portable<'_> {
             _ if uses.others == 0 => None,
             Zoning::ConstantsOnly => return Ok(Spelt { text, needs_zone: uses.constants > 0 }),
             Zoning::Author => NamedZone::of(&TimeZone::parse(zone)?),
-            Zoning::Writer => Some(NamedZone::of_session()),
+            // `AT TIME ZONE current_setting('TimeZone')` would lose the summer time of `CET`.
+            Zoning::Writer => None,
         };
         if let Some(named) = named
             && let Some((new, trial)) =
@@ -251,10 +236,9 @@ impl Portable<'_> {
         binder.trial(open, sql)
     }
 
-    fn after_default(self, text: Option<String>) -> Result<Option<String>> {
-        let Some(text) = text else { return Ok(None) };
-        let is_whole = self.dump.is_none() || grammar::may_follow_default(&parse_expr(&text)?);
-        Ok(Some(if is_whole { text } else { format!("({text})") }))
+    fn after_default(self, text: String) -> Result<String> {
+        let is_whole = !self.is_for_dump || grammar::may_follow_default(&parse_expr(&text)?);
+        Ok(if is_whole { text } else { format!("({text})") })
     }
 }
 

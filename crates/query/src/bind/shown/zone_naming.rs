@@ -13,13 +13,10 @@ use super::respell::ident;
 use super::zone_uses::{Call, Edit, Place, place_of};
 use crate::bind::call::plain_arguments;
 use crate::bind::implied_name;
-use crate::{parse_expr, parse_query};
+use crate::parse_expr;
 
 /// Some rewritings repeat an operand, so a nest of them grows exponentially.
 const MAX_REWRITTEN_BYTES: usize = 1 << 16;
-
-/// The `WITH` query by which a view's text gives its zone, for the parts that cannot name one.
-const ZONE_QUERY: &str = "daybook_time_zone";
 
 /// A zone as the operand of `AT TIME ZONE`.
 pub(super) struct NamedZone {
@@ -32,11 +29,6 @@ impl NamedZone {
     pub fn of(zone: &TimeZone) -> Option<Self> {
         let sql = ast::Value::SingleQuotedString(zone.name_in_expression()?);
         Some(Self { sql: sql.to_string(), has_one_offset: zone.has_one_offset() })
-    }
-
-    /// That of whichever session works the expression out.
-    pub fn of_session() -> Self {
-        Self { sql: "current_setting('TimeZone')".to_owned(), has_one_offset: false }
     }
 
     /// Turns an instant into a local time, or a local time into an instant.
@@ -226,30 +218,4 @@ impl VisitorMut for Naming<'_> {
         *expr = new;
         ControlFlow::Continue(())
     }
-}
-
-/// Starts a view's text with `WITH daybook_time_zone AS (SELECT '<zone>')`.
-pub(super) fn with_zone_query(sql: &str, zone: &str) -> Result<String> {
-    let zone = ast::Value::SingleQuotedString(zone.to_owned());
-    let start = parse_query(&format!("WITH {ZONE_QUERY} AS (SELECT {zone}) SELECT"))?.with;
-    let (mut query, start) = (parse_query(sql)?, start.expect("it has a WITH"));
-    match &mut query.with {
-        Some(with) => _ = with.cte_tables.splice(..0, start.cte_tables),
-        None => query.with = Some(start),
-    }
-    Ok(query.to_string())
-}
-
-/// Takes `WITH daybook_time_zone AS (SELECT '<zone>')` off the start of a view's query, and gives that zone.
-pub(super) fn take_zone_query(query: &mut ast::Query) -> Result<Option<TimeZone>> {
-    let Some(with) = &mut query.with else { return Ok(None) };
-    let first = with.cte_tables.first().map(ToString::to_string).unwrap_or_default();
-    let name = first.strip_prefix(ZONE_QUERY).and_then(|it| it.strip_prefix(" AS (SELECT '"));
-    let Some(name) = name.and_then(|it| it.strip_suffix("')")) else { return Ok(None) };
-    let zone = TimeZone::parse(name)?;
-    with.cte_tables.remove(0);
-    if with.cte_tables.is_empty() {
-        query.with = None;
-    }
-    Ok(Some(zone))
 }
