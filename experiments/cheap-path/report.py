@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 ALLOCATIONS = re.compile(r"mi_(malloc|zalloc|realloc)(_aligned)?$")
+RESTS = re.compile(r"Session>?::rest$")
+SERVES = re.compile(r"ClientThreads>?::attend")
 
 
 @dataclass
@@ -53,9 +55,9 @@ def main() -> None:
     options = parser.parse_args()
     profile, view = read(options.file, options.events.split("+")), options.view
     # A session rests once for each request.
-    requests = max(n for name, n in profile.calls.items() if name.endswith("Session::rest"))
+    requests = max(n for name, n in profile.calls.items() if RESTS.search(name))
     allocations = sum(n for name, n in profile.calls.items() if ALLOCATIONS.match(name))
-    serving = max(n for name, n in profile.total.items() if "ClientThreads::serve" in name)
+    serving = max(n for name, n in profile.total.items() if SERVES.search(name))
     print(
         f"{requests} requests; each: {serving / requests:.0f} {options.events} in its connection,"
         f" {profile.own.total() / requests:.0f} in the process,"

@@ -239,4 +239,15 @@ fn clients(page: &mut Page, stats: daybook_session::Stats) {
     page.add("sql_spill_bytes", stats.spill_bytes, "What running statements hold on disk.");
     page.add("sql_spilled_bytes_total", stats.spilled_bytes, "Bytes that statements have written to disk.");
     page.add("sql_errors_total", stats.errors, "Errors sent to clients.");
+    requests(page, &stats);
+}
+
+fn requests(page: &mut Page, stats: &daybook_session::Stats) {
+    let name = "daybook_sql_requests_total";
+    let help = "Requests by the path that they took, and why that was not the straight one.";
+    _ = writeln!(page.0, "# HELP {name} {help}\n# TYPE {name} counter");
+    _ = writeln!(page.0, "{name}{{path=\"straight\"}} {}", stats.straight_requests);
+    for (detour, count) in daybook_session::Detour::ALL.iter().zip(stats.general_requests) {
+        _ = writeln!(page.0, "{name}{{path=\"general\",cause=\"{}\"}} {count}", detour.name());
+    }
 }

@@ -27,8 +27,8 @@ pub mod standalone;
 mod status;
 
 pub use client::{
-    Attempts, Client, EarlyRead, Finish, Freshness, LastWrite, Lock, Portion, ReadAt, Savepoint,
-    Script, Transaction,
+    Attempts, Client, EarlyRead, Finish, FirstTry, Freshness, LastWrite, Lock, Portion, ReadAt,
+    Rehearsal, Ruling, Savepoint, Script, StraightProposal, Transaction,
 };
 pub use config::{Ack, Config, FeedFrom, Host, TICK};
 pub use driver::{Input, Projection};

@@ -29,6 +29,7 @@ use crate::lockout::Admission;
 use crate::permit::Finders;
 use crate::pins::Pins;
 use crate::request::UsualDigest;
+use crate::twin::Twinning;
 use crate::witness::{KnownAllowance, Unsent};
 use crate::{Engine, errors};
 
@@ -75,10 +76,10 @@ pub(crate) struct Caller {
     pub pins: Pins,
     /// Set by a cancel request, and cleared by an error or once the session has been idle.
     pub is_canceled: Arc<AtomicBool>,
-    canceled: Notify,
-    is_terminated: AtomicBool,
+    pub canceled: Notify,
+    pub is_terminated: AtomicBool,
     /// The task of its connection.
-    task: Mutex<Option<Waker>>,
+    pub task: Mutex<Option<Waker>>,
     pub activity: Mutex<Activity>,
     /// For its statements' random values.
     pub seed: [u8; 32],
@@ -87,6 +88,7 @@ pub(crate) struct Caller {
     pub allowance: KnownAllowance,
     /// Each thread that is working for the caller holds a clone.
     pub long_work: Arc<()>,
+    pub twinning: Twinning,
 }
 
 /// Lets whoever holds a session's connection stop its work when the client has gone.
@@ -122,6 +124,40 @@ impl Interrupter {
 }
 
 impl Caller {
+    pub fn new(
+        engine: &Engine,
+        (role, name): (RoleId, &str),
+        peer: Option<SocketAddr>,
+        (key, seed): (CancelKey, [u8; 32]),
+    ) -> Self {
+        Self {
+            engine: engine.clone(),
+            role,
+            name: name.to_owned(),
+            admission: OnceLock::new(),
+            finders: Finders::default(),
+            peer,
+            address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
+            key,
+            waits: WaitBudget::default(),
+            is_owed_outcome: AtomicBool::new(false),
+            timeouts: Timeouts::default(),
+            holdings: SessionHoldings::default(),
+            pins: Pins::default(),
+            is_canceled: Arc::default(),
+            canceled: Notify::new(),
+            is_terminated: AtomicBool::new(false),
+            task: Mutex::default(),
+            activity: Mutex::new(Activity::new()),
+            seed,
+            usual_digest: UsualDigest::default(),
+            unsent: Unsent::default(),
+            allowance: KnownAllowance::default(),
+            long_work: Arc::default(),
+            twinning: Twinning::default(),
+        }
+    }
+
     pub fn cancel(&self) {
         self.is_canceled.store(true, SeqCst);
         self.canceled.notify_waiters();
@@ -265,7 +301,9 @@ pub(crate) struct Seat(pub Arc<Caller>);
 impl Drop for Seat {
     fn drop(&mut self) {
         self.0.cancel();
-        self.0.engine.0.callers.0.lock().remove(&self.0.key.session);
+        if !self.0.is_twin() {
+            self.0.engine.0.callers.0.lock().remove(&self.0.key.session);
+        }
     }
 }
 
@@ -305,31 +343,9 @@ impl Engine {
         loop {
             let session = Random.random_range(1..=i32::MAX as u32);
             if let Entry::Vacant(free) = callers.entry(session) {
-                return Ok(Seat(Arc::clone(free.insert(Arc::new(Caller {
-                    engine: self.clone(),
-                    role,
-                    name: name.to_owned(),
-                    admission: OnceLock::new(),
-                    finders: Finders::default(),
-                    peer,
-                    address: peer.map(|peer| peer.ip().to_string()).unwrap_or_default(),
-                    key: CancelKey { session, secret: random() },
-                    waits: WaitBudget::default(),
-                    is_owed_outcome: AtomicBool::new(false),
-                    timeouts: Timeouts::default(),
-                    holdings: SessionHoldings::default(),
-                    pins: Pins::default(),
-                    is_canceled: Arc::default(),
-                    canceled: Notify::new(),
-                    is_terminated: AtomicBool::new(false),
-                    task: Mutex::default(),
-                    activity: Mutex::new(Activity::new()),
-                    seed: random(),
-                    usual_digest: UsualDigest::default(),
-                    unsent: Unsent::default(),
-                    allowance: KnownAllowance::default(),
-                    long_work: Arc::default(),
-                })))));
+                let key = CancelKey { session, secret: random() };
+                let caller = Caller::new(self, (role, name), peer, (key, random()));
+                return Ok(Seat(Arc::clone(free.insert(Arc::new(caller)))));
             }
         }
     }

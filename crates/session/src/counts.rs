@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use daybook_query::Scratch;
 use daybook_read_log::ReadLog;
 
+use crate::Detour;
+
 /// Figures for metrics. Counts run from when the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
@@ -20,6 +22,9 @@ pub struct Stats {
     /// Times that a transaction's statements were run again.
     pub reruns: u64,
     pub errors: u64,
+    pub straight_requests: u64,
+    /// The other requests, in the order of [`Detour::ALL`].
+    pub general_requests: [u64; Detour::ALL.len()],
     /// Records of reads that have not committed yet.
     pub read_log_bytes: u64,
     /// What running statements have on disk, and all that any have written there.
@@ -35,6 +40,8 @@ pub(crate) struct Counts {
     pub commits: AtomicU64,
     pub reruns: AtomicU64,
     pub errors: AtomicU64,
+    pub straight_requests: AtomicU64,
+    pub general_requests: [AtomicU64; Detour::ALL.len()],
 }
 
 impl Counts {
@@ -56,6 +63,8 @@ impl Counts {
             commits: self.commits.load(Relaxed),
             reruns: self.reruns.load(Relaxed),
             errors: self.errors.load(Relaxed),
+            straight_requests: self.straight_requests.load(Relaxed),
+            general_requests: self.general_requests.each_ref().map(|it| it.load(Relaxed)),
             read_log_bytes: read_log.waiting_bytes() as u64,
             spill_bytes: scratch.map_or(0, Scratch::used_bytes),
             spilled_bytes: scratch.map_or(0, Scratch::written_bytes),

@@ -13,7 +13,7 @@
 //! - `host` gives a statement the system tables, and the functions that ask about the session.
 //! - `witness` is passed by every login, read and refusal, and `daybook_read_log` commits their records.
 //!
-//! `docs/transactions.md` says what clients see.
+//! `README.md` follows one write and one read, and `docs/transactions.md` says what clients see.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
@@ -27,6 +27,7 @@ mod copy_source;
 mod counts;
 mod derived;
 mod description;
+mod detour;
 mod engine;
 mod errors;
 mod fate;
@@ -56,6 +57,7 @@ mod table_lock;
 mod threads;
 mod transaction;
 mod turnstile;
+mod twin;
 mod version;
 mod witness;
 
@@ -65,9 +67,12 @@ pub use copy::{CopyIn, CopyOut, MAX_COPY_BYTES};
 pub use counts::Stats;
 pub use daybook_catalog::Verifier;
 pub use daybook_copy::CopyEncoder;
+pub use daybook_projection::{Rehearsal, Ruling};
 pub use daybook_value::{Column, Layout};
 pub use description::{Expected, is_doubtful, is_stale};
+pub use detour::Detour;
 pub use engine::{Engine, Options};
+pub use errors::is_transient;
 pub use fate::{Fate, Replaces};
 pub use holdings::Claim;
 pub use login::Login;
@@ -77,7 +82,10 @@ pub use permit::{Permit, UNCHECKED_BYTES};
 pub use pool::Share;
 pub use position::{Reported, TrueAt};
 pub use script::{has_copy, lacks_commit};
-pub use session::{Calls, Freshness, Moment, Session, Then, TransactionStatus};
+pub use session::{
+    Calls, Checkpoint, Freshness, Moment, Proposed, Session, Shape, Then, TransactionStatus,
+};
 pub use settings::POSITION;
 pub use statement::{Call, Statement};
 pub use stream::RowStream;
+pub use twin::is_shadowing;

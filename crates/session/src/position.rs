@@ -59,7 +59,7 @@ impl TrueAt {
 }
 
 /// The positions that one client has been given.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Positions {
     last: Option<Reported>,
     /// The number of the statement that gave `last`. Results can be held back, and so become final

@@ -10,6 +10,7 @@ mod withholding;
 mod writes;
 
 use std::borrow::Cow;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -158,7 +159,11 @@ impl Caller {
             }
             Event::RunAgain => &counts.reruns,
         };
-        count.fetch_add(1, Relaxed);
+        self.count(count);
+    }
+
+    fn count(&self, count: &AtomicU64) {
+        count.fetch_add((!self.is_twin()).into(), Relaxed);
     }
 
     /// Returns the error that the client may be given.
@@ -228,7 +233,9 @@ impl Caller {
 
     /// Whether [`Job::witness_read`] would have to block.
     pub fn must_wait_to_read(&self, today: &Catalog) -> bool {
-        !self.read_log().has(Room::Usual) && self.read_log_mode(today) != ReadLogMode::Off
+        !self.read_log().has(Room::Usual)
+            && self.read_log_mode(today) != ReadLogMode::Off
+            && !self.is_twin()
     }
 
     fn read_log_mode(&self, today: &Catalog) -> ReadLogMode {
@@ -262,6 +269,10 @@ impl Caller {
     }
 
     fn add(&self, record: &Record<'_>, outlive: Outlive) -> Ticket {
+        self.keep_to_compare(record);
+        if self.is_twin() {
+            return Ticket(0);
+        }
         self.read_log().add(record, outlive, self.allowance_for(record))
     }
 
@@ -373,7 +384,7 @@ impl Job {
         may_block: bool,
     ) -> Result<Option<Ticket>> {
         let (caller, read_log) = (&*self.caller, self.caller.read_log());
-        self.shared().counts.reads.fetch_add(1, Relaxed);
+        caller.count(&self.shared().counts.reads);
         let mode = caller.read_log_mode(today);
         if mode == ReadLogMode::Off {
             return Ok(None);

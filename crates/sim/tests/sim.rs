@@ -8,7 +8,7 @@ use daybook_sim::{
 
 const FIXED_SEEDS: u64 = 600;
 
-const SQL_SEEDS: u64 = 200;
+const SQL_SEEDS: u64 = 250;
 
 /// Each scenario runs on seeds 1 to this.
 const SCENARIO_SEEDS: u64 = 5;
@@ -106,6 +106,11 @@ fn sql_sessions_keep_every_promise() {
         "id-closed",
         "prepared-whole",
         "prepared-part",
+        "straight",
+        "straight-refused",
+        "straight-in-doubt",
+        "straight-failed",
+        "straight-repeated",
         "stale",
         "cut-off",
         "hung-up",

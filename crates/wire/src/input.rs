@@ -30,6 +30,13 @@ pub struct Frame {
     body: Range<usize>,
 }
 
+impl Frame {
+    /// With its header.
+    pub fn len_bytes(&self) -> usize {
+        HEADER_BYTES + self.body.len()
+    }
+}
+
 pub struct Input {
     buffer: Vec<u8>,
     /// Where the next message starts. Invariant: `next <= buffer.len()`.
@@ -41,6 +48,11 @@ pub struct Input {
 impl Input {
     pub fn new() -> Self {
         Self { buffer: Vec::with_capacity(IDLE_CAPACITY_BYTES), next: 0, dropped: 0 }
+    }
+
+    /// One that has received the messages ahead, up to so many bytes of them, and nothing else.
+    pub fn copy_ahead(&self, bytes: usize) -> Self {
+        Self { buffer: self.buffer[self.next..][..bytes].to_vec(), next: 0, dropped: 0 }
     }
 
     pub fn add_to(&self, footprint: &mut Footprint) {
@@ -61,6 +73,12 @@ impl Input {
             self.next = frame.body.end;
             Frame { tag, ..frame }
         }))
+    }
+
+    /// Takes whole messages of this length together.
+    pub fn skip(&mut self, bytes: usize) {
+        self.next += bytes;
+        assert!(self.next <= self.buffer.len(), "only what has arrived is skipped");
     }
 
     /// The whole messages that have not been taken yet.

@@ -5,11 +5,12 @@ use std::time::Duration;
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::BULK_BYTES;
 use daybook_format::{Label, Position, Proposal, Refusal, Space, Time, Timestamp};
-use daybook_store::{Reader, View};
+use daybook_store::{Reader, Snapshot, View};
 
 use super::held::Held;
 use super::mending::{Loss, Mending};
 use super::queueing::Queueing;
+use super::straight::FirstTry;
 use super::waits::Waits;
 use crate::desk::Verdict;
 use crate::{Ack, Awaited, CommitError, Projection, ReadError, TICK, TooLarge, Transaction};
@@ -56,6 +57,8 @@ pub struct Attempts {
     pub(super) queueing: Queueing,
     /// `None` until the current run has lost in a way that can be mended.
     pub(super) mending: Option<Box<Mending>>,
+    /// Until its verdict has been given.
+    pub(super) first_try: Option<Box<FirstTry>>,
     ack: Ack,
     commit_time: Option<Timestamp>,
 }
@@ -74,6 +77,7 @@ impl Projection {
             is_fresh: false,
             queueing: Queueing::default(),
             mending: None,
+            first_try: None,
             ack: Ack::OnApply,
             commit_time: None,
         }
@@ -85,20 +89,22 @@ impl Attempts {
     /// so no result may leave before [`crate::Script`] has passed it.
     pub async fn begin(&mut self, floor: Position) -> Result<Transaction, ReadError> {
         let view = self.waits.at_least(self.floor.max(floor)).await?;
-        Ok(self.begin_on(&view, floor))
+        Ok(self.begin_on(view.latest(), floor))
     }
 
     /// The same, if it takes no wait.
     pub fn try_begin(&mut self, floor: Position) -> Option<Transaction> {
-        let view = self.waits.at_hand(self.floor.max(floor)).ok()?;
-        Some(self.begin_on(&view, floor))
+        let floor = self.floor.max(floor);
+        let first = self.first_snapshot(floor);
+        let snapshot = first.or_else(|| Some(self.waits.at_hand(floor).ok()?.latest()))?;
+        Some(self.begin_on(snapshot, floor))
     }
 
-    fn begin_on(&mut self, view: &View, floor: Position) -> Transaction {
+    fn begin_on(&mut self, snapshot: Snapshot, floor: Position) -> Transaction {
         self.floor = self.floor.max(floor);
         self.is_fresh = self.fresh.is_some();
         self.begun = self.waits.now();
-        Transaction::new(view.latest())
+        Transaction::new(snapshot)
     }
 
     /// Starts a run at a fresh commit point, so that its results may leave as they come.

@@ -29,6 +29,12 @@ impl LastWrite {
         Self { position, keys }
     }
 
+    /// The same write, once it is known where it has landed.
+    #[must_use]
+    pub fn at(self, position: Position) -> Self {
+        Self { position, ..self }
+    }
+
     pub fn position(&self) -> Position {
         self.position
     }

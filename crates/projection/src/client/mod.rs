@@ -17,6 +17,7 @@ mod revalidation;
 mod schema_hold;
 mod script;
 mod speculation;
+mod straight;
 mod transaction;
 mod waits;
 
@@ -27,4 +28,5 @@ pub use locks::Lock;
 pub use patience::Client;
 pub use read::ReadAt;
 pub use script::Script;
+pub use straight::{FirstTry, Rehearsal, Ruling, StraightProposal};
 pub use transaction::{Portion, Savepoint, Transaction};

@@ -202,6 +202,12 @@ impl Attempts {
         ack: Ack,
     ) -> Verdict {
         proposal.place = self.queueing.place;
+        if let Some(first) = self.first_try.take() {
+            match Box::pin(self.recall_verdict(first, proposal)).await {
+                Ok(verdict) => return verdict,
+                Err(unsent) => proposal = unsent,
+            }
+        }
         let (queueing, now) = (&mut self.queueing, proposal.place.map(|_| self.waits.now()));
         let first = queueing.first_space.filter(|_| queueing.seat.is_some());
         let writes = first.map(|first| run.hand_on(first)).unwrap_or_default();

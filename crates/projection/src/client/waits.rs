@@ -14,6 +14,7 @@ use daybook_store::View;
 use crate::desk::{CommitPoint, Desk, Reply, Verdict};
 use crate::{Awaited, Client, Projection, ReadError};
 
+#[derive(Clone)]
 pub(super) struct Waits {
     pub projection: Projection,
     pub limit: Duration,
@@ -53,7 +54,10 @@ impl Waits {
 
     /// Takes off a wait that ends now.
     pub fn spend_since(&mut self, started: Time) {
-        let waited = self.now().since(started);
+        self.spend(self.now().since(started));
+    }
+
+    pub fn spend(&mut self, waited: Duration) {
         if let Some(client) = &self.client {
             client.note_wait(waited.saturating_sub(self.own));
         }

@@ -3,6 +3,7 @@
 use daybook_format::probe::planted;
 use daybook_value::{SqlError, SqlState};
 
+use super::straight::Handover;
 use super::{Session, TransactionStatus};
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::{Fate, Replaces};
@@ -14,6 +15,9 @@ impl Session {
     /// Fails the transaction, and returns the error to show. That may be another: an earlier
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
+        if let Some(Handover::Doubt) = self.handover.take() {
+            self.untold.note(Fate::InDoubt);
+        }
         self.is_in_script = false;
         self.usage.note_error();
         let (mut refused, context) = (self.at_fault.take(), self.context());

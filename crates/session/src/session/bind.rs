@@ -27,6 +27,20 @@ impl Session {
         self.bind_as(&statement, arguments, &[types]).await
     }
 
+    /// The same, if it takes no plan and no thread.
+    pub(super) fn bind_in_place(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument<'_>],
+    ) -> Option<Result<Call>> {
+        let told = statement.note_bound();
+        if told.is_none() && self.needs_plan_to_read(statement, arguments) {
+            return None;
+        }
+        let types = told.as_deref().unwrap_or(statement.parameters());
+        self.bind_briefly(statement, arguments, &[types])
+    }
+
     /// Whether Parse may not have found the type of a binary argument that has no declared one.
     fn needs_plan_to_read(&self, statement: &Statement, arguments: &[Argument<'_>]) -> bool {
         let names_position = matches!(&statement.0.action,
@@ -91,20 +105,39 @@ impl Session {
         arguments: &[Argument<'_>],
         binary_types: &[&[Type]],
     ) -> Result<Call> {
+        if let Some(bound) = self.bind_briefly(statement, arguments, binary_types) {
+            return bound;
+        }
+        let context = self.context();
+        let decoded =
+            Box::pin(self.decode_on_thread(statement, arguments, binary_types, &context)).await?;
+        Ok(self.call_with(statement, context, decoded))
+    }
+
+    /// `None` if reading the arguments would hold up the other sessions of this thread.
+    fn bind_briefly(
+        &mut self,
+        statement: &Statement,
+        arguments: &[Argument<'_>],
+        binary_types: &[&[Type]],
+    ) -> Option<Result<Call>> {
         let context = self.context();
         let bytes = arguments.iter().map(|argument| argument.bytes().len()).sum();
         let read = || decode(statement, arguments, binary_types, &context);
-        let (types, values) = match read_briefly(&self.shared().options.limits, bytes, read) {
-            Some(decoded) => decoded?,
-            None => {
-                Box::pin(self.decode_on_thread(statement, arguments, binary_types, &context))
-                    .await?
-            }
-        };
+        let decoded = read_briefly(&self.shared().options.limits, bytes, read)?;
+        Some(decoded.map(|decoded| self.call_with(statement, context, decoded)))
+    }
+
+    fn call_with(
+        &self,
+        statement: &Statement,
+        context: Context,
+        (types, values): (Vec<Type>, Vec<Value>),
+    ) -> Call {
         let given = Arguments::new(Origin::Bind(context), types, values);
         let mut call = Call::with(statement.clone(), given);
         call.settings = self.names_query(&call).then(|| Arc::clone(&self.scopes.current));
-        Ok(call)
+        call
     }
 
     /// The statement itself, or for `DECLARE` its query, which alone gives them types.

@@ -24,6 +24,7 @@ mod requests;
 mod savepoints;
 mod set_show;
 mod simple;
+mod straight;
 mod waiting;
 
 use std::sync::Arc;
@@ -31,12 +32,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daybook_format::Position;
-use daybook_projection::LastWrite;
+use daybook_projection::{CommitError, LastWrite};
 use daybook_query::ReadPoint;
 use daybook_read_log::wall_clock;
 use daybook_runtime::Instant;
 use daybook_store::Reader;
 use daybook_value::{Context, Result, SqlError, SqlState, Timestamp};
+use daybook_write::commit_error;
 use foldhash::HashMap;
 
 pub use self::browse::Moment;
@@ -44,6 +46,8 @@ pub use self::calls::Calls;
 use self::cursors::Cursor;
 pub(crate) use self::pooled::Descriptions;
 pub use self::prepare::Freshness;
+use self::straight::Handover;
+pub use self::straight::{Checkpoint, Proposed, Shape};
 use crate::barrier::Barrier;
 use crate::caller::{Caller, Seat};
 use crate::engine::Shared;
@@ -132,6 +136,21 @@ pub struct Session {
     opening: odbc::Opening,
     /// By `SET`, since the last block ended.
     has_set_row_security: bool,
+    /// What became of the request's proposal on the straight path, until the general one takes it up.
+    handover: Option<Handover>,
+}
+
+/// Where a statement stands in its transaction.
+#[derive(Clone, Copy)]
+struct Standing {
+    /// It is the whole of it.
+    is_alone: bool,
+    /// The commit follows it at once.
+    is_last: bool,
+}
+
+impl Standing {
+    const INSIDE: Self = Self { is_alone: false, is_last: false };
 }
 
 impl Session {
@@ -172,6 +191,7 @@ impl Session {
             has_spent_label_early: false,
             has_set_row_security: false,
             opening: Default::default(),
+            handover: None,
         }
     }
 
@@ -221,6 +241,7 @@ impl Session {
         if self.status == TransactionStatus::Idle {
             self.guest.end_turn();
         }
+        self.handover = None;
         self.release_unused_memory();
         self.note_told(Replaces::Request);
         self.caller().activity.lock().rest(self.status, &self.scopes.current);
@@ -287,19 +308,7 @@ impl Session {
     }
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
-        self.note_told(Replaces::Statement);
-        self.caller().activity.lock().begin(&call);
-        self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
-        if !call.is_query() || call.locks_rows() {
-            self.caller().check_role_now()?;
-        }
-        self.note_opening(&call);
-        self.note_dump(&call)?;
-        // A commit that a held result depends on is part of that statement's wait.
-        if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
-            self.renew_wait_limit();
-        }
-        self.caller().set_timeouts(self.settings());
+        self.begin_call(&call)?;
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,
             _ => self.run(call, then).await?,
@@ -309,6 +318,23 @@ impl Session {
             _ => self.renew_wait_limit(),
         }
         Ok(reply)
+    }
+
+    fn begin_call(&mut self, call: &Call) -> Result<()> {
+        self.note_told(Replaces::Statement);
+        self.caller().activity.lock().begin(call);
+        self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
+        if !call.is_query() || call.locks_rows() {
+            self.caller().check_role_now()?;
+        }
+        self.note_opening(call);
+        self.note_dump(call)?;
+        // A commit that a held result depends on is part of that statement's wait.
+        if self.is_last_held && !matches!(call.action(), Action::Command(Command::Commit { .. })) {
+            self.renew_wait_limit();
+        }
+        self.caller().set_timeouts(self.settings());
+        Ok(())
     }
 
     /// Call when a statement has ended, so that preparing the next counts toward that one's limit.
@@ -343,37 +369,25 @@ impl Session {
     }
 
     async fn dispatch(&mut self, call: Call, then: Then) -> Result<Reply> {
-        self.resume()?;
-        self.caller().check_canceled()?;
-        self.settings().check_person_is_known()?;
+        self.check_may_run()?;
         self.caller().keep_pace().await?;
         self.has_queried = true;
         let sets_constraints = matches!(call.action(), Action::Planned(it) if it.sets_constraints);
         if sets_constraints && self.never_writes() {
             return Box::pin(self.check_constraint_names(&call)).await.map(Reply::Done);
         }
-        self.usage.note_statement(call.is_write());
-        let point = self.read_point(&call)?;
-        let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
-        if is_last {
-            self.usage.check_locals_were_used()?;
-        }
-        let is_alone = is_last && self.work.is_none();
+        let (point, standing) = self.place_statement(&call, then)?;
+        let is_alone = standing.is_alone;
         let floor = match point {
             Some(ReadPoint::AtLeast(floor)) => Some(floor),
             _ => None,
         };
         let is_past = point.is_some() && floor.is_none();
-        if call.is_write() {
-            self.check_label_not_spent()?;
-            self.settings().check_label_is_not_spent(self.status != TransactionStatus::Idle)?;
-            self.scopes.note_write();
-        }
         if self.may_be_drivers_block() {
             Box::pin(self.check_not_beside_result(&call, point)).await?;
         }
         if is_past && call.is_insert_with_clause() {
-            return Box::pin(self.insert_from_past(call, point, (is_alone, is_last))).await;
+            return Box::pin(self.insert_from_past(call, point, standing)).await;
         }
         if (call.is_write() || call.locks_rows()) && (is_past || !sets_constraints) {
             self.check_writable(is_past)?;
@@ -388,14 +402,44 @@ impl Session {
             true => floor.max(Box::pin(self.floor_for_records(&call)).await?),
             false => floor,
         };
-        self.add(call, floor.unwrap_or_default(), (is_alone, is_last), None).await
+        self.add(call, floor.unwrap_or_default(), standing, None).await
+    }
+
+    /// Call before a query or a write.
+    fn check_may_run(&self) -> Result<()> {
+        if let Some(Handover::Doubt) = self.handover {
+            return Err(commit_error(CommitError::Unknown));
+        }
+        self.resume()?;
+        self.caller().check_canceled()?;
+        self.settings().check_person_is_known()
+    }
+
+    /// Gives a query or a write its place under the transaction's labels, and any point that it reads.
+    fn place_statement(
+        &mut self,
+        call: &Call,
+        then: Then,
+    ) -> Result<(Option<ReadPoint>, Standing)> {
+        self.usage.note_statement(call.is_write());
+        let point = self.read_point(call)?;
+        let is_last = then == Then::Sync && self.status == TransactionStatus::Idle;
+        if is_last {
+            self.usage.check_locals_were_used()?;
+        }
+        if call.is_write() {
+            self.check_label_not_spent()?;
+            self.settings().check_label_is_not_spent(self.status != TransactionStatus::Idle)?;
+            self.scopes.note_write();
+        }
+        Ok((point, Standing { is_alone: is_last && self.work.is_none(), is_last }))
     }
 
     async fn insert_from_past(
         &mut self,
         call: Call,
         point: Option<ReadPoint>,
-        standing: (bool, bool),
+        standing: Standing,
     ) -> Result<Reply> {
         self.check_writable(self.settings().as_of.is_some())?;
         let past = self.snapshot(point).await.and_then(|it| Past::new(self.shared(), it));
@@ -409,29 +453,43 @@ impl Session {
         &mut self,
         call: Call,
         floor: Position,
-        (is_alone, is_last): (bool, bool),
+        standing: Standing,
         past: Option<Arc<Result<Past>>>,
     ) -> Result<Reply> {
-        let is_command = matches!(call.action(), Action::Command(_));
-        let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
-        let job = Job { barrier: self.barrier.clone(), ..job };
-        let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
-        let work = self.work.get_or_insert_with(begin);
-        let is_in_block = self.status != TransactionStatus::Idle;
-        let follows_error = self.status == TransactionStatus::Failed;
-        let order =
-            Order { job, is_alone, is_in_block, follows_error, fingerprint: None, scopes, past };
+        let (work, order) = self.order(call, standing, past);
         match work.add(order, floor).await? {
             Added::Streaming(rows) => {
                 Box::pin(self.release()).await?;
                 Ok(Reply::Streaming(rows))
             }
-            Added::Held if is_last => {
+            Added::Held if standing.is_last => {
                 self.commit().await?;
                 Ok(Reply::Done(self.released.pop().expect("a commit releases every result")))
             }
             Added::Held => Ok(Reply::Held),
         }
+    }
+
+    /// The transaction, which may begin here, and its next statement.
+    fn order(
+        &mut self,
+        call: Call,
+        Standing { is_alone, .. }: Standing,
+        past: Option<Arc<Result<Past>>>,
+    ) -> (&mut Work, Order) {
+        let is_command = matches!(call.action(), Action::Command(_));
+        let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
+        let job = Job { barrier: self.barrier.clone(), ..job };
+        let begin = || Work::new(&job.caller, &job.settings, self.last_write.take());
+        let work = self.work.get_or_insert_with(begin);
+        if let Some(Handover::Try(first)) = self.handover.take() {
+            work.take_up(first);
+        }
+        let is_in_block = self.status != TransactionStatus::Idle;
+        let follows_error = self.status == TransactionStatus::Failed;
+        let order =
+            Order { job, is_alone, is_in_block, follows_error, fingerprint: None, scopes, past };
+        (work, order)
     }
 
     fn check_writable(&self, is_past: bool) -> Result<()> {

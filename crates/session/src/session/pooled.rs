@@ -14,8 +14,7 @@ use daybook_query::ReadPoint;
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 
-pub(super) use self::mark::Guest;
-use self::mark::Mark;
+pub(super) use self::mark::{Guest, Mark};
 pub(super) use self::shapes::goes_by_marks;
 pub use self::shapes::{Described, Descriptions};
 use super::{Freshness, Session};
@@ -27,6 +26,16 @@ use crate::{Call, Statement};
 
 /// With more definitions than this to compare, the columns are taken to differ.
 const MAX_DEFINITIONS: usize = 200;
+
+impl Guest {
+    /// For a twin, which binds only statements of the client's own, and so needs no ledger.
+    pub(super) fn twin(&self) -> Self {
+        let mut twin = Self::default();
+        (twin.mark, twin.reported) = (self.mark, self.reported.clone());
+        twin.is_behind_pgbouncer = self.is_behind_pgbouncer;
+        twin
+    }
+}
 
 impl Session {
     /// Call when a client has parsed a statement under a name of its own. A pooler that does not

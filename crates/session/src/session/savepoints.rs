@@ -4,7 +4,7 @@
 use daybook_format::Position;
 use daybook_value::{Result, SqlState};
 
-use super::{Session, TransactionStatus};
+use super::{Session, Standing, TransactionStatus};
 use crate::errors::needs_block;
 use crate::statement::Action;
 use crate::syntax::{self, Command};
@@ -34,7 +34,7 @@ impl Session {
             return Err(doom.clone());
         }
         self.scopes.nesting.next_portal = self.next_portal;
-        let reply = self.add(call.clone(), Position::ORIGIN, (false, false), None).await;
+        let reply = self.add(call.clone(), Position::ORIGIN, Standing::INSIDE, None).await;
         // Its client may not know which statement failed, and would return to an earlier savepoint
         // of the same name.
         let reply = reply.inspect_err(|error| {

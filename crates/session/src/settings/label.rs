@@ -26,7 +26,7 @@ pub enum Spent {
 }
 
 /// What a transaction has done with the `daybook.*` settings. Nothing rolls this back.
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 pub struct Usage {
     has_plain_id: bool,
     has_plain_reason: bool,

@@ -14,7 +14,7 @@ use daybook_catalog::{ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
-use self::known::{KNOWN, Known, REASON, REQUEST_ID, Rule};
+use self::known::{KNOWN, Known, PERSON, REASON, REQUEST_ID, Rule};
 pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
 use self::label::Spent;
 pub use self::label::Usage;
@@ -181,6 +181,12 @@ impl Settings {
         !Self::is_daybooks(name) && name.contains('.')
     }
 
+    /// Whether setting it changes nothing of a session but its settings.
+    pub fn is_inert(name: &str) -> bool {
+        [REQUEST_ID, REASON, PERSON].iter().any(|it| it.eq_ignore_ascii_case(name))
+            || Self::is_custom(name)
+    }
+
     pub fn is_daybooks(name: &str) -> bool {
         const PREFIX: &str = "daybook.";
         name.get(..PREFIX.len()).is_some_and(|prefix| prefix.eq_ignore_ascii_case(PREFIX))
@@ -253,6 +259,11 @@ struct Ends {
 impl Scopes {
     pub fn new(current: Arc<Settings>) -> Self {
         Self { current, ends: None, nesting: Nesting::default() }
+    }
+
+    /// Whether no transaction has changed them and has yet to end.
+    pub fn are_settled(&self) -> bool {
+        self.ends.is_none()
     }
 
     /// Whether the client has asked for a change that ends with the transaction.

@@ -74,7 +74,7 @@ impl Work {
     }
 
     /// Makes a statement part of the request, and finds room for it.
-    async fn admit(&mut self, order: &mut Order, floor: Position) -> Result<()> {
+    pub(super) async fn admit(&mut self, order: &mut Order, floor: Position) -> Result<()> {
         let job = &order.job;
         self.attempts.note_statement(job.settings.wait_limit);
         self.name_request(&job.settings)?;

@@ -48,20 +48,8 @@ impl Work {
         let is_brief = !self.is_long && self.steps.len() <= MAX_SPECULATIVE_STEPS;
         let may_speculate = is_brief && self.steps.seen() == 0 && !self.steps.has_failed();
         self.attempts.set_speculation(may_speculate.then_some(spaces::FIRST_USER));
-        let record = (!self.request.id.is_empty()).then(|| {
-            let key = self.request_key();
-            self.depend_on_marks(&key);
-            (key, self.record(steps))
-        });
-        let run = self.run.get_mut();
-        let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
-        // Its own inserts move a counter on. That matters only if it may have set the counter too.
-        let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
-        run.host_reads.pass_to(&run.txn, is_checked);
-        if let Some((key, record)) = record {
-            run.txn.put(key, record.encode()).map_err(write_error)?;
-        }
-        let settings = &self.settings;
+        self.complete_run(steps)?;
+        let (run, settings) = (self.run.get(), &self.settings);
         let (actor, reason) = (&self.caller.actor(&settings.person), &settings.reason);
         let label = Label { actor, request_id: &self.request.id, reason };
         self.caller.admit_writes(&run.txn, label, &run.committed)?;
@@ -78,6 +66,24 @@ impl Work {
             self.fate = Fate::InDoubt;
         }
         finish
+    }
+
+    /// Gives the run the last of its reads, and any record of the first `steps`.
+    pub(super) fn complete_run(&mut self, steps: usize) -> Result<()> {
+        let record = (!self.request.id.is_empty()).then(|| {
+            let key = self.request_key();
+            self.depend_on_marks(&key);
+            (key, self.record(steps))
+        });
+        let run = self.run.get_mut();
+        let has_own_schema = run.catalog.version() == Position::UNCOMMITTED;
+        // Its own inserts move a counter on. That matters only if it may have set the counter too.
+        let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
+        run.host_reads.pass_to(&run.txn, is_checked);
+        if let Some((key, record)) = record {
+            run.txn.put(key, record.encode()).map_err(write_error)?;
+        }
+        Ok(())
     }
 
     fn settle_follow_ups(&mut self) {
@@ -304,7 +310,7 @@ impl Work {
 }
 
 /// Whether a statement has work left for when its entry has committed.
-fn has_more(step: &Step) -> bool {
+pub(super) fn has_more(step: &Step) -> bool {
     needs_entry(step) || step.result.as_ref().is_ok_and(|effect| !effect.stamps.is_empty())
 }
 

@@ -24,6 +24,7 @@ mod schema_errors;
 mod script;
 mod shadow;
 mod stage;
+mod straight;
 mod streaming;
 mod transcript;
 mod tries;
@@ -34,7 +35,7 @@ use std::sync::Arc;
 
 use daybook_catalog::Catalog;
 use daybook_format::Position;
-use daybook_projection::{Attempts, LastWrite};
+use daybook_projection::{Attempts, FirstTry, LastWrite};
 use daybook_runtime::spawn_blocking;
 use daybook_value::Result;
 use daybook_write::Drawn;
@@ -129,6 +130,11 @@ impl Work {
             drawn: Arc::default(),
             pins: Vec::new(),
         }
+    }
+
+    /// Call before the first statement, if the straight path has tried the same ones.
+    pub fn take_up(&mut self, first: Box<FirstTry>) {
+        self.attempts.take_up(first);
     }
 
     pub fn tried_to_write(&self) -> bool {

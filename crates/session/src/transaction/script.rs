@@ -125,7 +125,7 @@ impl Script for Work {
             self.caller.witness(Event::Commit { at });
             self.witness_speculative_reads(at);
             self.witness_mended_reads();
-            if super::shadow::is_on() {
+            if crate::is_shadowing() {
                 Box::pin(self.shadow(at)).await;
             }
         }

@@ -10,7 +10,7 @@ use daybook_format::Position;
 use daybook_format::probe::reached;
 use daybook_projection::Transaction;
 use daybook_query::Bound;
-use daybook_runtime::{is_parallel, spawn_blocking};
+use daybook_runtime::spawn_blocking;
 use daybook_value::{Result, Value};
 
 use super::run::Attempt;
@@ -20,8 +20,14 @@ use crate::job::Pace;
 use crate::plans::Plan;
 use crate::statement::Action;
 
-pub(super) fn is_on() -> bool {
-    cfg!(debug_assertions) || !is_parallel()
+/// Whether two runs at one position must give the same.
+fn is_fixed(bound: &Bound) -> bool {
+    !bound.is_volatile && bound.virtual_tables.is_empty()
+}
+
+/// The same for a write. Each run draws other hidden keys.
+pub(super) fn is_fixed_write(plan: &daybook_write::Plan) -> bool {
+    is_fixed(plan.bound()) && plan.target().is_some_and(|it| !it.table.key.is_empty())
 }
 
 /// What a statement tells its client.
@@ -108,18 +114,13 @@ impl Attempt {
             }
             Action::Load { .. } => return Ok(None),
         };
-        let is_fixed = |bound: &Bound| !bound.is_volatile && bound.virtual_tables.is_empty();
         match &planned.plan {
             Plan::Read(plan) if is_fixed(&plan.bound) && plan.explain.is_none() => {
                 let (mut rows, keys) = (Rows::default(), plan.bound.locked.len());
                 self.stream(job, true, &mut |row: &[Value]| rows.keep(&row[..row.len() - keys]))?;
                 Ok(Some(Told { count: Some(rows.len() as u64), rows }))
             }
-            // Each run draws other hidden keys.
-            Plan::Write(plan)
-                if is_fixed(plan.bound())
-                    && plan.target().is_some_and(|it| !it.table.key.is_empty()) =>
-            {
+            Plan::Write(plan) if is_fixed_write(plan) => {
                 let arguments = job.arguments(&planned, &job.context(), Pace::Patient)?;
                 let arguments = arguments.expect("a patient job reads its arguments");
                 let done = job.write(self.target(order), &arguments, |run| plan.execute(run))?;

@@ -24,6 +24,8 @@ use crate::check::sql::{Exchange, Ledger, Seen, TryId, Wait, is_transient};
 use crate::profile::{millis, pick, up_to};
 use crate::world::Surroundings;
 
+const REASON: &str = "daybook.reason";
+const REQUEST_ID: &str = "daybook.request_id";
 const MOST_TRIES: usize = 6;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -113,7 +115,7 @@ impl Client {
             if self.habits.has_zones {
                 greeting += &format!("; SET TimeZone = '{}'", zone.name);
             }
-            while !self.command(&greeting).await {
+            while !(self.command(&greeting).await && self.prepare_ahead(program).await) {
                 self.connect().await;
             }
             let attempt = self.ledger().begin_try(request);
@@ -136,7 +138,8 @@ impl Client {
     async fn attempt(&mut self, attempt: TryId, mut rest: VecDeque<Step>) -> Ending {
         let has_id = rest.iter().any(|step| matches!(step, Step::SetLocal(..)));
         let is_block = rest[0] == Step::Begin;
-        let most = if is_block { pick(&mut self.rng, &[1, 1, 3, usize::MAX]) } else { usize::MAX };
+        let is_whole = !is_block || self.habits.prepares_ahead && self.rng.random_ratio(9, 10);
+        let most = if is_whole { usize::MAX } else { pick(&mut self.rng, &[1, 1, 3, usize::MAX]) };
         let mut is_guarded = false;
         while !rest.is_empty() {
             let steps = next_message(&rest, most);
@@ -235,6 +238,20 @@ impl Client {
         self.line.is_some()
     }
 
+    /// Returns false if the connection is lost.
+    async fn prepare_ahead(&mut self, program: &[Step]) -> bool {
+        let is_plain = |step: &Step| matches!(step, Step::Begin | Step::Commit | Step::Write(..));
+        if !self.habits.prepares_ahead || !program.iter().all(is_plain) {
+            return true;
+        }
+        let Some((mut line, seen)) = self.line.take() else { return false };
+        let labels = [REASON, REQUEST_ID].map(|name| Step::SetLocal(name, String::new()));
+        let templates = Vec::from_iter(labels.iter().chain(program).map(Step::template));
+        let response = self.in_time(line.prepare_ahead(&templates)).await;
+        self.line = response.map(|_| (line, seen));
+        self.line.is_some()
+    }
+
     /// `None` if the client's patience ends first.
     async fn in_time(&self, response: impl Future<Output = Option<Response>>) -> Option<Response> {
         let give_up = async {
@@ -272,8 +289,8 @@ fn ends_savepoint(step: &Step) -> bool {
 fn labelled(program: &[Step], id: Option<&str>, attempt: TryId) -> VecDeque<Step> {
     let (begin, rest) = program.split_at(usize::from(program[0] == Step::Begin));
     let label = id.into_iter().flat_map(|id| {
-        let reason = Step::SetLocal("daybook.reason", attempt.number.to_string());
-        [reason, Step::SetLocal("daybook.request_id", id.into())]
+        let reason = Step::SetLocal(REASON, attempt.number.to_string());
+        [reason, Step::SetLocal(REQUEST_ID, id.into())]
     });
     begin.iter().cloned().chain(label).chain(rest.iter().cloned()).collect()
 }

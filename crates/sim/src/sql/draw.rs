@@ -32,6 +32,8 @@ pub enum Theme {
     Parts,
     /// Writers that go on from a query below the horizon, whose repeats must get that error again.
     Expired,
+    /// Short transactions of writes, sent whole, which mostly take the straight path.
+    Prepared,
 }
 
 impl Theme {
@@ -54,6 +56,10 @@ impl Theme {
             Expired,
         ];
         let upsets = [Schema, Rules, Bulk, Access, Horizon, Write];
+        if rng.random_ratio(1, 5) {
+            let rivals = [pick(rng, &upsets), Access, pick(rng, &work)].map(|theme| (theme, 4));
+            return [&[(Prepared, 30)], &rivals[..]].concat();
+        }
         let mut themes = match pick(rng, &[None, None, None, Some(0.4), Some(1.0)]) {
             None => vec![(pick(rng, &work), 10), (pick(rng, &upsets), 10)],
             Some(share) => some_of(rng, &[&work[..], &upsets].concat(), share),
@@ -99,6 +105,11 @@ impl Draw<'_> {
             Theme::Past if self.rng.random_ratio(1, 20) => vec![Step::Prepare, Step::Execute],
             Theme::Past => vec![self.past()],
             Theme::Write => vec![self.write()],
+            Theme::Prepared => {
+                let writes =
+                    (0..self.rng.random_range(1..=3)).map(|_| self.brief_write()).collect();
+                if self.rng.random() { block(writes) } else { vec![self.brief_write()] }
+            }
             Theme::Transaction => block(self.several(Self::statement)),
             Theme::Reader => block(self.several(Self::read)),
             Theme::Locks => {
@@ -272,6 +283,22 @@ impl Draw<'_> {
             8 => Write::Summarize(id),
             9 => Write::Delete(id),
             _ => Write::Add { id, amount: pick(self.rng, &[-3, -1, 1, 2]), returns: n < 2 },
+        };
+        Step::Write(self.table(), write)
+    }
+
+    /// Most of them change a row, and none returns any.
+    fn brief_write(&mut self) -> Step {
+        let (id, n) = (self.key(), self.amount());
+        let write = match self.rng.random_range(0..20) {
+            0 => Write::Insert(self.values()),
+            1 => Write::InsertMissing(id),
+            2 => Write::Delete(id),
+            3 => Write::ChangeKey { from: id, to: self.key() },
+            4 => return Step::RaiseCharts(Some(id)),
+            5..8 => Write::SetX { id, x: self.rng.random_range(10..14) },
+            8..13 => Write::Add { id, amount: pick(self.rng, &[-1, 1, 2]), returns: false },
+            _ => Write::Upsert { id, n },
         };
         Step::Write(self.table(), write)
     }

@@ -1,5 +1,7 @@
 //! Turns statements into the protocol's messages, in the ways that real drivers do. It has no I/O.
 
+use std::collections::BTreeSet;
+
 use bytes::{BufMut, BytesMut};
 use postgres_protocol::message::frontend;
 use postgres_protocol::{IsNull, Oid};
@@ -72,6 +74,31 @@ impl Driver {
         Some(Flight { bytes, is_prepared: false })
     }
 
+    /// A round trip that prepares those of a later request's statements that it would keep.
+    pub fn prepare_ahead(&mut self, templates: &[String]) -> Option<Flight> {
+        let (mut bytes, mut texts) = (BytesMut::new(), BTreeSet::new());
+        for call in Vec::from_iter(templates.iter().map(|template| self.call(template))) {
+            let is_new = !self.replies.statements.contains_key(&call.sql);
+            if self.keeps(&call.sql) && is_new && texts.insert(call.sql.clone()) {
+                self.parse(&call.sql, &self.declared_types(&call), &mut bytes);
+            }
+        }
+        (!bytes.is_empty()).then(|| {
+            self.sync(&mut bytes);
+            Flight { bytes, is_prepared: false }
+        })
+    }
+
+    fn keeps(&self, sql: &str) -> bool {
+        ![Style::Script, Style::Unnamed].contains(&self.style) && !sql.starts_with(ONE_OFF)
+    }
+
+    fn declared_types(&self, Call { arguments, label, .. }: &Call) -> Vec<Oid> {
+        let declare =
+            |it: &String| if it.parse::<i32>().is_ok() && label.is_none() { INT4 } else { TEXT };
+        arguments.iter().filter(|_| self.style == Style::Jdbc).map(declare).collect()
+    }
+
     /// Statements, or the data of the `COPY` that has just begun.
     pub fn request(&mut self, templates: &[String]) -> Flight {
         let (mut bytes, mut is_prepared) = (BytesMut::new(), false);
@@ -106,8 +133,7 @@ impl Driver {
     /// Returns the statement's name.
     fn parse(&mut self, sql: &str, declared: &[Oid], bytes: &mut BytesMut) -> String {
         self.named += 1;
-        let is_kept = self.style != Style::Unnamed && !sql.starts_with(ONE_OFF);
-        let name = if is_kept { format!("s{}", self.named) } else { String::new() };
+        let name = if self.keeps(sql) { format!("s{}", self.named) } else { String::new() };
         frontend::parse(&name, sql, declared.iter().copied(), bytes).expect(FITS);
         self.replies.expect(Due::Parsed { sql: sql.into(), name: name.clone() });
         if self.style == Style::Typed {
@@ -119,11 +145,8 @@ impl Driver {
     }
 
     /// Returns whether its statement had been prepared.
-    fn execute(&mut self, Call { sql, arguments, label }: Call, bytes: &mut BytesMut) -> bool {
-        let declare =
-            |it: &String| if it.parse::<i32>().is_ok() && label.is_none() { INT4 } else { TEXT };
-        let declared =
-            Vec::from_iter(arguments.iter().filter(|_| self.style == Style::Jdbc).map(declare));
+    fn execute(&mut self, call: Call, bytes: &mut BytesMut) -> bool {
+        let (declared, Call { sql, arguments, label }) = (self.declared_types(&call), call);
         let known = self.replies.statements.get(&sql).cloned();
         let is_prepared = known.is_some();
         let (name, told, columns) = match known {

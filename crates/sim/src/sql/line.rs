@@ -102,6 +102,14 @@ impl Line {
         Some(Response { position: response.position.or(position), ..response })
     }
 
+    /// A statement that is refused here is prepared again with its request, as usual.
+    pub async fn prepare_ahead(&mut self, templates: &[String]) -> Option<Response> {
+        match self.driver.prepare_ahead(templates) {
+            Some(flight) => self.fly(flight, None).await,
+            None => Some(Response::default()),
+        }
+    }
+
     /// A cancel may come too late for its statement, and find the session idle. As with libpq, the
     /// next request leaves only once it has arrived.
     pub async fn finish_cancel(&mut self) {

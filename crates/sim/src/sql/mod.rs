@@ -57,6 +57,8 @@ pub struct Sql {
     cancels: f64,
     /// The share of connections that prepare their statements.
     prepares: f64,
+    /// Whether they do so before each request, and then send most transactions whole.
+    prepares_ahead: bool,
     /// The share of connections that send their bytes in pieces, and the same that read slowly.
     dawdles: f64,
     /// The share of messages during which their connection drops.
@@ -105,6 +107,7 @@ impl Profile {
             keys: pick(rng, &[2, 5, 12]),
             charts: if has(Theme::Parts) { MANY_CHARTS } else { FIRST_CHARTS },
             has_zones: has(Theme::Zones),
+            prepares_ahead: has(Theme::Prepared),
             themes,
             ids: pick(rng, &[0.0, 0.3, 0.9]),
             cancels: pick(rng, &[0.0, 0.02, 0.2]),
@@ -118,6 +121,9 @@ impl Profile {
             wait_limit: profile.wait_limit,
             turn_gap: micros(rng, &[10, 200, 2000]),
         };
+        if sql.prepares_ahead {
+            sql.prepares = 1.0;
+        }
         // About what a commit takes, so that waits run out at every step of one.
         if rng.random_ratio(1, 4) {
             let step = profile.weather.latency + profile.disk_time + sql.turn_gap;
@@ -168,6 +174,7 @@ impl World {
         is_loaded.set(false);
         self.finish_clients("a request never ended after healing");
         self.audit(&careful);
+        (0..self.projections.len()).for_each(|index| self.count_paths(index));
         let owed = |world: &Self| world.checker.borrow().sql.as_ref()?.reads.first_owed();
         self.run_until(RECOVERY, |world| owed(world).is_none());
         assert_eq!(owed(self), None, "an answer's record never committed");

@@ -12,7 +12,7 @@ use daybook_format::{LogId, Position, Time, probe};
 use daybook_projection::{Effect, ReadAt, State};
 use daybook_read_log::Witnesses;
 use daybook_runtime::{Driven, Simulated, spawn};
-use daybook_session::{Engine, Options};
+use daybook_session::{Detour, Engine, Options};
 use daybook_store::View;
 use rand::Rng;
 use tokio::sync::mpsc::unbounded_channel;
@@ -105,11 +105,30 @@ impl World {
 
     /// Call before the disk restarts: a killed process runs no destructor, so none may change a file.
     pub fn kill_server(&mut self, index: usize) {
+        self.count_paths(index);
         let node = &mut self.projections[index];
         if let Some(server) = node.server.take() {
             node.machine.disk.crash_after(0);
             drop(server);
             self.poll_clients();
+        }
+    }
+
+    /// Call once for each process, at its end.
+    pub(super) fn count_paths(&mut self, index: usize) {
+        let Some(server) = &self.projections[index].server else { return };
+        let stats = server.runtime.enter(|| server.engine.stats());
+        let mut checker = self.checker.borrow_mut();
+        let ledger = checker.sql.as_mut().expect("the run has SQL");
+        let left = |detour| stats.general_requests[detour as usize];
+        for (path, count) in [
+            ("sql-straight", stats.straight_requests),
+            ("sql-straight-refused", left(Detour::Refused)),
+            ("sql-straight-in-doubt", left(Detour::InDoubt)),
+            ("sql-straight-failed", left(Detour::Outcome)),
+            ("sql-straight-repeated", left(Detour::Repeat)),
+        ] {
+            *ledger.counts.entry(path).or_default() += count;
         }
     }
 

@@ -17,7 +17,7 @@ use crate::frontend::{Fields, Format, Formats, Target, tag, violation};
 use crate::input::Input;
 
 /// How PgBouncer names the statements that it prepares for all of its clients.
-const POOLED: &str = "PGBOUNCER_";
+pub(super) const POOLED: &str = "PGBOUNCER_";
 
 /// Whether a client may run any of its statements of one text under this name.
 fn stands_for_several(name: &str) -> bool {
@@ -118,11 +118,7 @@ impl Connection {
             true => self.session.check_forms(&statement, &arguments, is_binary)?.map(Box::new),
             false => None,
         };
-        if let Expected::Columns(columns) = statement.expected()
-            && !columns.is_empty()
-        {
-            formats.check_count(columns.len(), "columns")?;
-        }
+        check_result_formats(&formats, &statement.expected())?;
         let call = self.session.bind(statement.clone(), &arguments).await?;
         self.portals.insert(Portal {
             _arguments: self.session.claim_portal(&name, &call)?,
@@ -439,7 +435,19 @@ fn declared_type(oid: u32) -> Result<Type> {
     }
 }
 
-fn read_arguments<'a>(fields: &mut Fields<'a>, needed: usize) -> Result<Vec<Argument<'a>>> {
+pub(super) fn check_result_formats(formats: &Formats, expected: &Expected) -> Result<()> {
+    match expected {
+        Expected::Columns(columns) if !columns.is_empty() => {
+            formats.check_count(columns.len(), "columns")
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn read_arguments<'a>(
+    fields: &mut Fields<'a>,
+    needed: usize,
+) -> Result<Vec<Argument<'a>>> {
     let (formats, count) = (fields.formats()?, fields.count()?);
     if count != needed {
         return Err(violation(format!("bind message has {count} parameters, not {needed}")));

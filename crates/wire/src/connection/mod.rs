@@ -9,6 +9,7 @@ mod output;
 mod portals;
 mod results;
 mod simple;
+mod straight;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -98,6 +99,8 @@ pub struct Connection {
     is_ready: bool,
     /// Statements since the last that might have written.
     reads_in_a_row: u8,
+    /// Requests in a row that have left the straight path halfway.
+    vain_passes: u32,
     /// The server wakes this task when it begins to send clients away.
     attendee: Arc<Attendee>,
 }
@@ -121,6 +124,7 @@ impl Connection {
             is_flush_due: false,
             is_ready: true,
             reads_in_a_row: 0,
+            vain_passes: 0,
             attendee,
         }
     }
@@ -216,6 +220,9 @@ impl Connection {
         if self.should_send(input) {
             self.send().await?;
             self.out.shrink();
+        }
+        if self.is_ready && input.ahead().next().is_some() && self.serve_straight(input).await {
+            return Ok(());
         }
         if lookahead::is_undecided(input) {
             Box::pin(lookahead::read_on(input, &mut self.stream, self.held.first_offset())).await;

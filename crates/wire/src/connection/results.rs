@@ -66,11 +66,7 @@ impl Connection {
                 self.report_parameters();
                 self.held.leave_gap(presentation, &self.out, input);
             }
-            Reply::Done(outcome) => {
-                // First, so that a driver knows the position by the time it has the result.
-                self.report_parameters();
-                presentation.write(&outcome, &mut self.out);
-            }
+            Reply::Done(outcome) => self.write_result(&presentation, &outcome),
             Reply::Streaming(mut rows) => {
                 presentation.describe(Some(&rows.layout().columns), &mut self.out);
                 Box::pin(self.stream_rows(&mut rows, &presentation.formats, None)).await?;
@@ -79,6 +75,12 @@ impl Connection {
             Reply::CopyOut(copy) => Box::pin(self.copy_out(*copy, &presentation)).await?,
         }
         Ok(())
+    }
+
+    pub(super) fn write_result(&mut self, presentation: &Presentation, outcome: &Outcome) {
+        // First, so that a driver knows the position by the time it has the result.
+        self.report_parameters();
+        presentation.write(outcome, &mut self.out);
     }
 
     /// Sends rows at the pace that the client reads them, until they end or `limit` have gone.

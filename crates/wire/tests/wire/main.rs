@@ -14,6 +14,7 @@ mod read_log;
 mod savepoints;
 mod schema_changes;
 mod stalls;
+mod straight;
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

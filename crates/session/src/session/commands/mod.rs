@@ -12,7 +12,7 @@ use daybook_query::{Carried, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type};
 use daybook_write::DeferredModes;
 
-use super::{Freshness, Session, Then, TransactionStatus};
+use super::{Freshness, Session, Standing, Then, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::Scopes;
 use crate::statement::Action;
@@ -117,7 +117,7 @@ impl Session {
         let as_of = self.settings().as_of;
         if lock.mode != LockMode::Nothing {
             self.check_writable(as_of.is_some())?;
-            return self.add(call.clone(), Position::ORIGIN, (false, false), None).await;
+            return self.add(call.clone(), Position::ORIGIN, Standing::INSIDE, None).await;
         }
         match self.settings().request_id.is_empty() {
             true => self.check_lock(lock, call).await.map(Reply::Done),
