@@ -187,8 +187,8 @@ impl Source {
     /// Whether its text has an `AS OF`.
     pub fn names_past(&self) -> bool {
         // Any arguments will do to tell a token.
-        let arguments = vec![Value::Int(0); self.declared_types().len()];
-        let point = self.at.as_ref().map(|it| it.resolve(&arguments, &<_>::default()));
+        let arguments = || vec![Value::Int(0); self.declared_types().len()];
+        let point = self.at.as_ref().map(|it| it.resolve(&arguments(), &<_>::default()));
         point.is_some_and(|it| !matches!(it, Ok(ReadPoint::AtLeast(_))))
     }
 
