@@ -20,6 +20,7 @@ mod server;
 mod socket;
 mod stream;
 mod tls;
+mod warmth;
 
 use daybook_value::SqlError;
 

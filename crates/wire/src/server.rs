@@ -10,7 +10,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use daybook_lock::Mutex;
-use daybook_memory::{Footprint, prefetch_whole};
+use daybook_memory::Footprint;
 use daybook_session::{Engine, Session};
 use tokio::net::TcpStream;
 
@@ -160,20 +160,16 @@ impl Client {
         }
     }
 
-    /// Returns false at the connection's end.
-    ///
-    /// Hundreds of others may be served between two of its turns. Its cache lines come sooner when
-    /// they are asked for together than when each pointer, or each await's state, leads to the next.
+    /// Returns false at the connection's end. See [`crate::warmth`].
     async fn serve_prefetching(&mut self, may_go_on: impl FnMut(Habit) -> bool) -> bool {
-        let mut footprint = Footprint::default();
-        footprint.add(&*self);
-        self.input.add_to(&mut footprint);
-        self.connection.add_to(&mut footprint);
+        let (mut of_turn, mut of_request) = (Footprint::default(), Footprint::default());
+        of_turn.add(&*self);
+        self.input.add_to(&mut of_request);
+        self.connection.add_to(&mut of_turn, &mut of_request);
         let interrupter = self.connection.interrupter.clone();
-        let mut run = pin!(self.connection.run(&mut self.input, may_go_on));
+        let mut run = pin!(self.connection.run(&mut self.input, may_go_on, &of_request));
         let turn = poll_fn(move |task| {
-            prefetch_whole(&*run);
-            footprint.prefetch();
+            of_turn.prefetch();
             interrupter.serve(|| run.as_mut().poll(task))
         });
         turn.await

@@ -8,19 +8,20 @@ use super::Session;
 const FEW_STATEMENTS: usize = 8;
 
 impl Session {
-    /// Adds what lies outside the session's own value.
-    pub fn add_to(&self, footprint: &mut Footprint) {
+    /// Adds what lies outside the session's own value: that which every turn touches, and that which
+    /// only the running of a request does.
+    pub fn add_to(&self, of_turn: &mut Footprint, of_request: &mut Footprint) {
         let caller = &**self.caller();
-        footprint.add(caller);
-        footprint.add(&*caller.is_canceled);
-        footprint.add(&*caller.long_work);
-        footprint.add(self.settings());
-        footprint.add_room(&self.released, 2);
+        of_turn.add(caller);
+        of_turn.add(&*caller.is_canceled);
+        of_turn.add(&*caller.long_work);
+        of_turn.add(self.settings());
+        of_request.add_room(&self.released, 2);
         if self.statements.all().nth(FEW_STATEMENTS).is_none() {
             for statement in self.statements.all() {
-                footprint.add(statement);
-                footprint.add(&*statement.0);
-                footprint.add_room(&statement.0.parameters, 16);
+                of_request.add(statement);
+                of_request.add(&*statement.0);
+                of_request.add_room(&statement.0.parameters, 16);
             }
         }
     }

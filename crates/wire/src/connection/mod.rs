@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use daybook_memory::Footprint;
+use daybook_memory::{Footprint, prefetch_whole};
 use daybook_runtime::{first, timeout_unboxed};
 use daybook_session::{
     Call, Fate, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
@@ -39,6 +39,7 @@ use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
 use crate::lookahead;
 use crate::stream::{Stall, Stream};
+use crate::warmth::warming;
 
 /// Replies are sent unasked once this much is waiting, unless results are held back.
 const SEND_BYTES: usize = 64 << 10;
@@ -135,13 +136,14 @@ impl Connection {
         self.stream.join_runtime();
     }
 
-    /// Adds what nearly each request touches, outside the connection's own value.
-    pub fn add_to(&self, footprint: &mut Footprint) {
-        footprint.add(&*self.attendee);
-        self.session.add_to(footprint);
-        self.portals.add_to(footprint);
-        self.held.add_to(footprint);
-        self.out.add_to(footprint);
+    /// Adds what lies outside the connection's own value: that which every turn touches, and that
+    /// which only the running of a request does.
+    pub fn add_to(&self, of_turn: &mut Footprint, of_request: &mut Footprint) {
+        of_turn.add(&*self.attendee);
+        self.out.add_to(of_turn);
+        self.session.add_to(of_turn, of_request);
+        self.portals.add_to(of_request);
+        self.held.add_to(of_request);
     }
 
     pub fn habit(&self) -> Habit {
@@ -153,12 +155,13 @@ impl Connection {
         &mut self,
         input: &mut Input,
         mut may_stay: impl FnMut(Habit) -> bool,
+        of_request: &Footprint,
     ) -> bool {
         loop {
             if self.is_ready && !self.is_flush_due && !may_stay(self.habit()) {
                 return true;
             }
-            let Err(fault) = self.step(input).await else { continue };
+            let Err(fault) = self.step(input, of_request).await else { continue };
             let (fault, recorded) = match self.ending_for(&fault) {
                 Some(Fault::Fatal(error)) => {
                     let recorded = self.session.abort(error.clone()).await.code;
@@ -216,9 +219,9 @@ impl Connection {
         }
     }
 
-    async fn step(&mut self, input: &mut Input) -> Result<(), Fault> {
+    async fn step(&mut self, input: &mut Input, of_request: &Footprint) -> Result<(), Fault> {
         if self.should_send(input) {
-            self.send().await?;
+            warming(None, pin!(self.send())).await?;
             self.out.shrink();
         }
         if self.is_ready && input.ahead().next().is_some() && self.serve_straight(input).await {
@@ -238,10 +241,15 @@ impl Connection {
             Some(frame) => {
                 // Messages that have already arrived would otherwise keep the thread to the last.
                 tokio::task::consume_budget().await;
-                self.handle(frame.tag, input.fields(&frame), input).await
+                let is_first = self.is_ready;
+                let handled = pin!(self.handle(frame.tag, input.fields(&frame), input));
+                if is_first {
+                    prefetch_whole(&*handled);
+                }
+                warming(Some(of_request), handled).await
             }
             None => {
-                self.receive(input).await?;
+                warming(Some(of_request), pin!(self.receive(input))).await?;
                 if self.is_ready {
                     self.session.forget_cancel();
                 }

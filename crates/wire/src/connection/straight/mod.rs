@@ -21,6 +21,7 @@ use super::{Connection, Flow, Mode, hangup};
 use crate::backend::Signal;
 use crate::frontend::tag;
 use crate::input::Input;
+use crate::warmth::warming;
 
 /// How long the rest of a request may take to arrive. Some drivers send each statement by itself,
 /// and none of them is owed a reply before its Sync.
@@ -163,8 +164,10 @@ impl Connection {
     }
 
     async fn await_ruling(&mut self, mut pass: Pass, input: &mut Input) -> Result<(), Detour> {
-        let ruling =
-            hangup::watch(&self.stream, &self.interrupter, pin!(pass.proposed.send())).await;
+        let ruling = {
+            let sent = pin!(pass.proposed.send());
+            hangup::watch(&self.stream, &self.interrupter, pin!(warming(None, sent))).await
+        };
         let twin = match pass.shadow {
             Some(shadow) => Box::pin(shadow.finish(&ruling)).await,
             None => None,
