@@ -152,7 +152,9 @@ impl Spool {
 
     /// Call once the cluster has version 7.
     pub fn use_sectors(&self) {
-        self.shared.has_sectors.store(true, Relaxed);
+        if !self.shared.has_sectors.swap(true, Relaxed) {
+            _ = self.writer.try_send(());
+        }
     }
 
     pub fn sign(&self) -> &Sign {
@@ -312,17 +314,26 @@ impl Shared {
                 is_sync_due = true;
             }
         }
+        // A power cut could tear the clearing of a bare file, which would then look damaged.
+        is_sync_due |= sheets.retire_spares(self.has_sectors.load(Relaxed));
         self.mark(&mut sheets);
         is_sync_due
     }
 }
 
 impl Sheets {
+    /// Gives up the free files of the other kind, and returns whether there were any.
+    fn retire_spares(&mut self, has_sectors: bool) -> bool {
+        let before = self.spent.len();
+        let outdated = self.spares.extract_if(.., |it| it.has_sectors() != has_sectors);
+        self.spent.extend(outdated.map(|it| it.id));
+        self.spent.len() > before
+    }
+
     fn append(&mut self, shared: &Shared, batch: u64, chunk: &[u8]) -> io::Result<()> {
         if !self.in_use.contains_key(&batch) {
             let has_sectors = shared.has_sectors.load(Relaxed);
-            let outdated = self.spares.extract_if(.., |it| it.has_sectors() != has_sectors);
-            self.spent.extend(outdated.map(|it| it.id));
+            self.retire_spares(has_sectors);
             let create = || {
                 Sheet::create(&*shared.disk, has_sectors)
                     .inspect(|new| _ = self.unlisted.insert(new.id, Arc::clone(&new.file)))
