@@ -31,7 +31,7 @@ pub use error::ClusterError;
 pub use home::{ADMIN_ROLE, Home, KeyFile};
 pub use member::Member;
 pub use membership::Membership;
-pub use network::{Event, Lane, Network, Traffic};
+pub use network::{Dispatch, Event, Lane, Network, Traffic};
 pub use peer::Peer;
 pub use roster::Roster;
 pub use secret::{PublicKey, Secret};

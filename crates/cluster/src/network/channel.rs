@@ -1,4 +1,4 @@
-//! One open connection: its queue, its reading and writing, and its signs of life.
+//! One open connection: its reading, and its signs of life.
 
 use std::convert::Infallible;
 use std::io;
@@ -7,25 +7,19 @@ use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use daybook_format::ClusterVersion;
-use daybook_lock::Mutex;
 use rustls::pki_types::CertificateDer;
-use serde::Serialize;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Notify;
+use tokio::io::AsyncRead;
 use tokio::task::yield_now;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::outbox::Outbox;
 use super::{Event, LARGE_BYTES, LONGEST_WORK, Lane, Shared};
 use crate::frame::{self, Splitter};
 use crate::handshake::{Connection, check_version};
 use crate::{Peer, Roster};
 
-/// A queue this long takes no more. The cores' own windows are far smaller.
-const QUEUE_BYTES: usize = 32 << 20;
-/// A buffer that has grown past this is freed after its write.
-const KEPT_BYTES: usize = 1 << 20;
 /// One thread has all the links, so each gives way after reading or writing this much.
-const TURN_BYTES: usize = 1 << 20;
+pub(super) const TURN_BYTES: usize = 1 << 20;
 
 /// A side that has nothing to write for a whole beat writes an empty frame.
 const BEAT: Duration = Duration::from_millis(300);
@@ -51,41 +45,6 @@ pub(super) enum Kind {
     Busy,
 }
 
-#[derive(Default)]
-pub(super) struct Outbox {
-    /// Copying a large entry in holds this for long, so the sockets' thread does not wait for it.
-    /// Whoever held it notifies `filled`.
-    queue: Mutex<Vec<u8>>,
-    /// A sign of life that found `queue` held. It overtakes the entry that is being copied in.
-    sign: Mutex<Vec<u8>>,
-    filled: Notify,
-    closed: Notify,
-    is_silent: AtomicBool,
-}
-
-impl Outbox {
-    /// Returns whether there was room.
-    pub fn push(&self, kind: Kind, message: &impl Serialize) -> bool {
-        let mut queue = self.queue.lock();
-        let room = queue.len() < QUEUE_BYTES;
-        if room {
-            frame::put(&mut queue, &(kind as u8, message));
-        }
-        drop(queue);
-        self.filled.notify_one();
-        room
-    }
-
-    /// Whether the connection is kept only in case its peer comes back.
-    pub fn is_silent(&self) -> bool {
-        self.is_silent.load(Relaxed)
-    }
-
-    pub fn close(&self) {
-        self.closed.notify_one();
-    }
-}
-
 struct Channel<'a> {
     shared: &'a Shared,
     outbox: &'a Outbox,
@@ -93,7 +52,6 @@ struct Channel<'a> {
     lane: Lane,
     /// Since the last beat.
     heard: AtomicBool,
-    wrote: AtomicBool,
     /// The driver is behind, so the socket is not being read, and silence means nothing.
     stalled: AtomicBool,
     /// Further silent beats that the peer has announced, since its last message.
@@ -103,12 +61,12 @@ struct Channel<'a> {
 /// Runs a connection, and returns why it ended.
 pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox) -> io::Error {
     let Connection { version, peer, lane, certificate, stream, .. } = connection;
-    let (heard, wrote, stalled, grace) = Default::default();
-    let channel = Channel { shared, outbox, peer, lane, heard, wrote, stalled, grace };
+    let (heard, stalled, grace) = Default::default();
+    let channel = Channel { shared, outbox, peer, lane, heard, stalled, grace };
     let (reader, writer) = tokio::io::split(stream);
     let Err(reason) = tokio::select! {
         biased;
-        failure = channel.write(writer) => failure,
+        failure = outbox.write(writer, &shared.traffic) => failure,
         failure = channel.read(reader) => failure,
         failure = channel.supervise(&certificate, version) => failure,
     };
@@ -119,36 +77,6 @@ pub(super) async fn run(shared: &Shared, connection: Connection, outbox: &Outbox
 }
 
 impl Channel<'_> {
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        let mut queue = Vec::new();
-        loop {
-            self.outbox.filled.notified().await;
-            match self.outbox.queue.try_lock() {
-                Some(mut filled) => std::mem::swap(&mut queue, &mut *filled),
-                None => queue.append(&mut self.outbox.sign.lock()),
-            }
-            self.send(&mut writer, &queue).await?;
-            queue.clear();
-            queue.shrink_to(KEPT_BYTES);
-        }
-    }
-
-    async fn send(&self, writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
-        if !bytes.is_empty() {
-            for (number, piece) in bytes.chunks(TURN_BYTES).enumerate() {
-                if number > 0 {
-                    yield_now().await;
-                }
-                writer.write_all(piece).await?;
-            }
-            writer.flush().await?;
-            self.wrote.store(true, Relaxed);
-            self.shared.traffic.writes.fetch_add(1, Relaxed);
-            self.shared.traffic.sent_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        }
-        Ok(())
-    }
-
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
         let (mut frames, mut turn_bytes) = (Splitter::default(), 0);
         // When the unfinished frame began, or was last reported.
@@ -279,15 +207,11 @@ impl Channel<'_> {
     fn show_life(&self) {
         let until = *self.shared.working_until.lock();
         let work_left = until.and_then(|until| until.checked_duration_since(Instant::now()));
-        if !self.wrote.swap(false, Relaxed) || work_left.is_some() {
-            let mut sign = self.outbox.sign.lock();
-            sign.clear();
-            let mut queue = self.outbox.queue.try_lock().unwrap_or(sign);
-            match work_left {
-                Some(left) => frame::put(&mut queue, &(Kind::Busy as u8, left)),
-                None => queue.extend_from_slice(&frame::EMPTY),
-            }
-            self.outbox.filled.notify_one();
+        if !self.outbox.wrote.swap(false, Relaxed) || work_left.is_some() {
+            self.outbox.push_sign(|frames| match work_left {
+                Some(left) => frame::put(frames, &(Kind::Busy as u8, left)),
+                None => frames.extend_from_slice(&frame::EMPTY),
+            });
         }
     }
 }

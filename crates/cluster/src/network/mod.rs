@@ -22,8 +22,12 @@ use crate::handshake::{self, Connection, HandshakeError};
 use crate::{Member, Membership, Peer};
 
 mod channel;
+mod dispatch;
+mod outbox;
 
-use channel::{Kind, Outbox};
+use channel::Kind;
+pub use dispatch::Dispatch;
+use outbox::Outbox;
 
 /// When this many events wait for the driver, sockets are no longer read.
 const EVENT_QUEUE: usize = 256;
@@ -133,10 +137,16 @@ impl Network {
         (network, receiver)
     }
 
-    /// Queues a message. All that are queued when the caller next yields leave in one write.
+    /// Queues a message for its connection's task. All that are queued when the caller next yields
+    /// leave in one write. A [`Dispatch`] is quicker for one that somebody waits for.
     pub fn send(&self, to: Peer, lane: Lane, message: &impl Serialize) {
+        self.with_outbox(to, lane, |outbox| outbox.push(Kind::Message, message));
+    }
+
+    /// Counts a dropped message unless there is a connection, and `push` finds room.
+    fn with_outbox(&self, to: Peer, lane: Lane, push: impl FnOnce(Arc<Outbox>) -> bool) {
         let outbox = self.0.open.lock().get(&(to, lane)).cloned();
-        if !outbox.is_some_and(|outbox| outbox.push(Kind::Message, message)) {
+        if !outbox.is_some_and(push) {
             self.0.traffic.dropped_messages.fetch_add(1, Relaxed);
         }
     }
@@ -183,7 +193,7 @@ impl Network {
         self.0.traffic.connections.fetch_add(1, Relaxed);
         self.0.refusals.lock().remove(&peer);
         if let Some(older) = older {
-            older.close();
+            older.closed.notify_one();
             self.announce(lane, Event::Disconnected(peer)).await;
         }
         tracing::debug!(%peer, ?lane, "connected");
@@ -202,7 +212,9 @@ impl Network {
     /// The peers whose main lane is open, and has not fallen silent.
     pub fn connected(&self) -> Vec<Peer> {
         let open = self.0.open.lock();
-        let live = open.iter().filter(|((_, lane), it)| *lane == Lane::Main && !it.is_silent());
+        let live = open
+            .iter()
+            .filter(|((_, lane), it)| *lane == Lane::Main && !it.is_silent.load(Relaxed));
         live.map(|((peer, _), _)| *peer).collect()
     }
 

@@ -67,8 +67,10 @@ impl Inbox {
     fn step_or_wake(&self) {
         let may_step = self.has_time.load(Relaxed);
         let orderer = self.orderer.get().filter(|_| may_step).and_then(Mutex::try_lock);
-        if !orderer.is_some_and(|mut orderer| orderer.step_if_brief(self)) {
-            self.wake();
+        let stepped = orderer.and_then(|mut it| it.step_if_brief(self).then(|| it.take_dispatch()));
+        match stepped {
+            Some(dispatch) => drop(dispatch),
+            None => self.wake(),
         }
     }
 

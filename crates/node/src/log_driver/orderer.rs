@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use daybook_cluster::Network;
+use daybook_cluster::{Dispatch, Network};
 use daybook_format::protocol::{Answer, FromLog, ToLog};
 use daybook_format::{Position, ProjectionId};
 use daybook_lock::Mutex;
@@ -32,6 +32,8 @@ pub(super) struct Orderer {
     pub replica: Replica,
     network: Network,
     sender: Sender,
+    /// Whoever steps takes it, and lets go of the core before it writes.
+    dispatch: Dispatch,
     prover: Prover,
     trimming: Arc<Trimming>,
     jobs: Jobs,
@@ -66,6 +68,7 @@ impl Orderer {
             replica,
             network: network.clone(),
             sender: Sender::start(network),
+            dispatch: Dispatch::new(network),
             prover,
             trimming,
             jobs: Jobs::start(inbox),
@@ -96,6 +99,10 @@ impl Orderer {
             self.step(inbox);
         }
         is_brief
+    }
+
+    pub fn take_dispatch(&mut self) -> Dispatch {
+        std::mem::replace(&mut self.dispatch, Dispatch::new(&self.network))
     }
 
     fn collect(&mut self, inbox: &Inbox) {
@@ -167,7 +174,9 @@ impl Orderer {
     fn perform(&mut self, effect: Effect) {
         self.owes_busy_notice |= !matches!(effect, Effect::Run(_));
         match effect {
-            Effect::SendPeer { to, message } => self.sender.send(Letter::Peer(to, message)),
+            Effect::SendPeer { to, message } => {
+                self.sender.send(Letter::Peer(to, message), &mut self.dispatch)
+            }
             Effect::SendClient { to: OPERATOR, message } => match message {
                 FromLog::Answer { ask, answer } => {
                     if let Some(reply) = self.queries.remove(&ask) {
@@ -184,7 +193,7 @@ impl Orderer {
             },
             Effect::SendClient { to, message } => {
                 let to = ProjectionId(to.0.try_into().expect("only projections are other clients"));
-                self.sender.send(Letter::Projection(to, message));
+                self.sender.send(Letter::Projection(to, message), &mut self.dispatch);
             }
             Effect::Run(job) => self.jobs.hand_out(job),
         }
@@ -234,7 +243,11 @@ fn run(inbox: &Inbox) {
         }
         orderer.collect(inbox);
         orderer.step(inbox);
+        let mut dispatch = orderer.take_dispatch();
         drop(orderer);
+        // A commit sends a verdict to each projection, and the next step should not wait behind them.
+        dispatch.leave_projections();
+        drop(dispatch);
         thread::park_timeout(tick.saturating_duration_since(Instant::now()));
     }
 }

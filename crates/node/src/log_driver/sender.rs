@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
-use daybook_cluster::{Lane, Network, Peer};
+use daybook_cluster::{Dispatch, Lane, Network, Peer};
 use daybook_format::parts::Part;
 use daybook_format::protocol::{FromLog, Stretch};
 use daybook_format::{Batch, LogId, ProjectionId};
@@ -43,11 +43,11 @@ impl Letter {
             })
     }
 
-    fn send(&self, network: &Network) {
+    fn send(&self, dispatch: &mut Dispatch) {
         match self {
-            Self::Peer(to, message) => network.send(Peer::Log(*to), self.lane(), message),
+            Self::Peer(to, message) => dispatch.send(Peer::Log(*to), self.lane(), message),
             Self::Projection(to, message) => {
-                network.send(Peer::Projection(*to), self.lane(), message)
+                dispatch.send(Peer::Projection(*to), self.lane(), message)
             }
         }
     }
@@ -67,7 +67,8 @@ impl Sender {
         Self { network: network.clone(), peers, feeds, bulk }
     }
 
-    pub fn send(&self, mut letter: Letter) {
+    /// A short letter leaves with `dispatch`, unless a long one is ahead of it.
+    pub fn send(&self, mut letter: Letter, dispatch: &mut Dispatch) {
         if let Letter::Projection(to, message) = &letter
             && message.needs().is_some_and(|it| !self.network.supports(Peer::Projection(*to), it))
         {
@@ -89,13 +90,13 @@ impl Sender {
                 _,
                 FromLog::Feed { .. } | FromLog::Offer { .. } | FromLog::Far { .. },
             ) => &self.feeds,
-            Letter::Projection(..) => return letter.send(&self.network),
+            Letter::Projection(..) => return letter.send(dispatch),
         };
         if letter.is_long() || stage.unsent.load(SeqCst) > 0 {
             stage.unsent.fetch_add(1, SeqCst);
             stage.letters.send(letter).expect("a stage runs until the process ends");
         } else {
-            letter.send(&self.network);
+            letter.send(dispatch);
         }
     }
 }
@@ -113,7 +114,7 @@ impl Stage {
         let (network, unsent) = (network.clone(), stage.unsent.clone());
         spawn_worker(name, Priority::Normal, move || {
             for letter in queue {
-                letter.send(&network);
+                letter.send(&mut Dispatch::new(&network));
                 unsent.fetch_sub(1, SeqCst);
             }
         });
