@@ -1,7 +1,7 @@
 """A follower whose disk has hung goes on talking, since no thread that has its sockets waits for a disk.
 
-Steps: three log replicas. One follower's syncs stop returning (needs a C compiler). Keep writing for 6 s, which is
-four times what a silent connection is given. Then let the syncs return, and stop the other follower.
+Steps: three log replicas. One follower's appends stop returning (needs a C compiler). Keep writing for 6 s, which is
+four times what a silent connection is given. Then let them return, and stop the other follower.
 Expected: the hung follower keeps its connections and hears of each commit, and nobody stands for election. Once its
 disk is back, it and the leader commit by themselves.
 """
@@ -10,7 +10,7 @@ import time
 from urllib.request import urlopen
 
 from rig import Cluster, run, wait_for
-from sick import hanging_syncs
+from sick import Sick
 
 STEADY = ("peer_connections_total", "log_elections_total", "log_term")
 
@@ -22,11 +22,11 @@ def metrics(c: Cluster, name: str) -> dict[str, float]:
 
 
 def check() -> list[str]:
-    with Cluster(logs=3, projections=2) as c:
+    with Sick(logs=3, projections=2) as c:
         db, leader = c.connect(), c.leader()
         db.execute("CREATE TABLE t (id int PRIMARY KEY)")
         hung, other = (name for name in c.logs if name != leader)
-        flag = hanging_syncs(c, hung)
+        flag = c.faults(hung) / "hung0"
         wait_for("its links", lambda: metrics(c, hung)["peers_unreachable"] == 0)
 
         flag.touch()
