@@ -54,10 +54,10 @@ def fall_behind(cluster: Cluster, name: str, replica: str) -> None:
         time.sleep(0.1)
 
 
-def start_load(cluster: Cluster, rate: int) -> subprocess.Popen[bytes]:
+def start_load(cluster: Cluster, rate: int, *flags: str) -> subprocess.Popen[bytes]:
     command = [str(cluster.binary), "bench", "--url-file", str(cluster.folder / "admin.url")]
     command += ["--state-dir", str(cluster.folder / "bench"), "--rate", str(rate)]
-    command += ["--seconds", "1200", "--preload", "200000", "--connections", "300"]
+    command += ["--seconds", "1200", "--preload", "200000", "--connections", "300", *flags]
     output = cluster.folder / "output" / "bench.log"
     with output.open("w") as file:
         bench = subprocess.Popen(command, stdout=file, stderr=file)

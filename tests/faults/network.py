@@ -32,7 +32,7 @@ def enter() -> None:
         os.execvpe("unshare", [*_UNSHARE, sys.executable, *sys.argv], os.environ | {_INSIDE: "1"})
 
 
-def _ip(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
+def ip(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
     subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
@@ -76,11 +76,11 @@ class Network(ABC):
         subprocess.run(prefix + command.split(), check=True)
 
     def _add(self, rules: set[str]) -> None:
-        _ip(f"rule add {rule}" for rule in sorted(rules - self._rules))
+        ip(f"rule add {rule}" for rule in sorted(rules - self._rules))
         self._rules |= rules
 
     def _remove(self, rules: set[str]) -> None:
-        _ip(f"rule del {rule}" for rule in sorted(rules & self._rules))
+        ip(f"rule del {rule}" for rule in sorted(rules & self._rules))
         self._rules = self._rules - rules
 
     def heal(self) -> None:
@@ -99,7 +99,7 @@ class Namespaces(Network):
             name: subprocess.Popen(["unshare", "--net", "sleep", "infinity"]) for name in names
         }
         relay.start("delay", DELAY_SECONDS)
-        _ip(["link set dev delay up", "route add default dev delay table 1"])
+        ip(["link set dev delay up", "route add default dev delay table 1"])
         for number, name in enumerate(names):
             self._plug_in(name, f"10.1.{number}.1")
 
@@ -107,7 +107,7 @@ class Namespaces(Network):
         pid = self._holders[name].pid
         while os.readlink(f"/proc/{pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.01)
-        _ip(
+        ip(
             [
                 f"link add name {name} type veth peer name eth0 netns {pid}",
                 f"address add {router}/24 dev {name}",
@@ -115,7 +115,7 @@ class Namespaces(Network):
             ]
         )
         inside = [f"address add {self.hosts[name]}/24 dev eth0", "link set dev eth0 up"]
-        _ip([*inside, "link set dev lo up", f"route add default via {router}"], self.prefix(name))
+        ip([*inside, "link set dev lo up", f"route add default via {router}"], self.prefix(name))
 
     def prefix(self, name: str) -> list[str]:
         return ["nsenter", "--net", "--target", str(self._holders[name].pid)]
@@ -151,7 +151,7 @@ class OneMachine(Network):
                 relay.start(device, seconds)
                 Path(f"/proc/sys/net/ipv4/conf/{device}/accept_local").write_text("1")
                 route = f"default dev {device} src {hosts[name]} table {self._tables[device]}"
-                _ip([f"link set dev {device} txqueuelen 10000 up", f"route add {route}"])
+                ip([f"link set dev {device} txqueuelen 10000 up", f"route add {route}"])
             # The faults' rules are added later, and so come first.
             self._lasting = [
                 f"iif {device} to {hosts[peer]} table {self._tables['far']}"
@@ -159,11 +159,11 @@ class OneMachine(Network):
                 if site[peer] != site[name]
                 for device in ("lo", "delay", "narrow")
             ]
-            _ip(f"rule add {rule}" for rule in self._lasting)
+            ip(f"rule add {rule}" for rule in self._lasting)
 
     def close(self) -> None:
         self.heal()
-        _ip(f"rule del {rule}" for rule in self._lasting)
+        ip(f"rule del {rule}" for rule in self._lasting)
 
     def _detours(self, senders: Iterable[str], receivers: Iterable[str], device: str) -> set[str]:
         if not set(senders) & set(self.here):

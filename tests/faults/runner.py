@@ -14,6 +14,7 @@ from exposed import ExposedCluster
 from nemesis import Nemesis
 from power import FrailCluster
 from record import HEALED, load
+from regions import RegionalCluster, RegionalNemesis, Regions
 from storm import Storm
 from tempest import Tempest
 
@@ -26,13 +27,12 @@ CLEANUP_SECONDS = 60
 def summon(options: argparse.Namespace) -> Nemesis:
     """With a new cluster that has what its faults need."""
     hosts = node_names(options.logs, options.projections) + [SPARE] * options.exposed
-    parts = (
-        options.binary,
-        options.dir / "cluster",
-        network.Namespaces(hosts),
-        options.dir / "record",
-    )
+    folder, record = options.dir / "cluster", options.dir / "record"
     draws = (options.seed, options.durations)
+    if options.regions:
+        cluster = RegionalCluster(options.binary, folder, Regions(hosts), record)
+        return RegionalNemesis(cluster, *draws)
+    parts = (options.binary, folder, network.Namespaces(hosts), record)
     if options.exposed:
         return Tempest(ExposedCluster(*parts), *draws)
     if options.frail:
@@ -90,6 +90,8 @@ def run(options: argparse.Namespace) -> list[str]:
             problems.append("the recorder failed")
         elif isinstance(nemesis, Tempest):
             problems += nemesis.archives.check(load(record).log)
+        elif isinstance(nemesis, RegionalNemesis):
+            problems += nemesis.check(load(record).operations)
     finally:
         cluster.close()
     outputs = (cluster.folder / "output").glob("*.log")
@@ -132,6 +134,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=1500, help="see recorder.py")
     parser.add_argument("--frail", action="store_true", help="allows the faults of storm.py")
     parser.add_argument("--exposed", action="store_true", help="and those of tempest.py")
+    parser.add_argument("--regions", action="store_true", help="three, with regions.py's faults")
     parser.add_argument("--probes", action="store_true", help="see recorder.py")
     options = parser.parse_args()
     if not network.available():
