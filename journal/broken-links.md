@@ -22,6 +22,14 @@ a projection that is served again may still be counted as a complainant. The sim
 **Measured.** Without the rule (`link-left-broken`), the second seed with broken links fails. With it, none of 2,000 did, with a bound of 2 s for every request.
 On 0.6.0, the far client of `availability/broken_link_stops_a_site` gets `40003`. With the rule it is served within the script's 3 s.
 
+## A link that breaks again
+
+A projection waits twice as long as its longest recent silence before it complains, so that an overloaded cluster does not depose one leader after another. A real break counted as such a silence too.
+In three regions under load, five breaks 8 s apart stalled the far site for 0.9, 1.1, 2.3, 2.2 and 2.3 s. Only the loss of the connection bounded that.
+
+A cap on the doubling would have taken the protection from a cluster that is really that slow. So a silence now counts only if the alarm proves false: the leader answers on the same connection, and within a second of being deposed.
+The same five breaks then took 0.9, 1.1, 0.8, 0.9 and 0.9 s. Each is one run of a debug build on a busy machine. A break that mends before the connection is given up, in about 1.5 s, still looks like a slow leader.
+
 ## Idle connections
 
 Closing them whenever a projection is stale would end every connection in an outage of the whole log, and send them all to log in at its return. Closing them only if a peer is

@@ -321,6 +321,7 @@ impl Desk {
     pub fn heard_of(&mut self, leadership: Leadership) {
         let known = leadership.leader.is_some_and(|leader| leader.0 < self.logs);
         if known && (leadership.term > self.leadership.term || self.leader().is_none()) {
+            self.leader().into_iter().for_each(|old| self.vigil.change_leader(old));
             self.leadership = leadership;
             self.link.leader_changed(leadership.term);
             self.commit_points.hurry();
@@ -330,6 +331,7 @@ impl Desk {
 
     /// A message, or part of one, has come from that replica.
     pub fn heard_from(&mut self, log: LogId) {
+        self.vigil.hear_replica(log);
         if self.leader() == Some(log) {
             self.vigil.hear();
         }
@@ -380,6 +382,7 @@ impl Desk {
         self.contacts.set_connected(log, false);
         if self.leader() == Some(log) {
             self.link.abandon();
+            self.vigil.lose_connection();
         }
     }
 

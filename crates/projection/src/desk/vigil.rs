@@ -2,10 +2,13 @@
 //!
 //! A connection takes over a second to be given up. So after a short silence the projection sends a
 //! poll, which a leader answers at once even when it cannot commit, and times that.
+//!
+//! A false alarm makes it wait longer for the next. A true one does not, or a link that broke again would
+//! be noticed later each time.
 
 use std::time::Duration;
 
-use daybook_format::Time;
+use daybook_format::{LogId, Time};
 
 use crate::TICK;
 
@@ -15,6 +18,8 @@ pub(super) const LONG_MESSAGE_BYTES: usize = 32 << 10;
 const POLL_AFTER: Duration = Duration::from_millis(20);
 /// How long a slow answer to such a poll is remembered.
 const MEMORY: Duration = Duration::from_secs(60);
+/// A deposed leader that is heard within this time was only slow.
+const ALIBI: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -32,6 +37,10 @@ pub(super) struct Vigil {
     timed_at: Time,
     /// The longest that a poll has lately been out, and when.
     longest: (Duration, Time),
+    /// The last leader, how long the poll had been out when it was deposed, and when that was.
+    deposed: Option<(LogId, Duration, Time)>,
+    /// The connection to the leader has broken in this silence.
+    is_outage: bool,
 }
 
 impl Vigil {
@@ -41,6 +50,8 @@ impl Vigil {
             rests_until: Some(0),
             timed_at: Time::default(),
             longest: Default::default(),
+            deposed: None,
+            is_outage: false,
         }
     }
 
@@ -69,9 +80,36 @@ impl Vigil {
         is_due
     }
 
-    /// Ends a silence. One that cost a leader its place counts too, so the next is allowed twice as long.
+    /// The leader has spoken, so any alarm was false.
     pub fn hear(&mut self) {
-        if let State::Polled(time) = std::mem::replace(&mut self.state, State::Heard) {
+        if let Some(time) = self.end_silence() {
+            self.longest = self.longest.max((time, self.timed_at));
+        }
+    }
+
+    /// Returns how long the poll was out, if that may say something of a working leader.
+    fn end_silence(&mut self) -> Option<Duration> {
+        let was_outage = std::mem::take(&mut self.is_outage);
+        match std::mem::replace(&mut self.state, State::Heard) {
+            State::Polled(time) if !was_outage => Some(time),
+            _ => None,
+        }
+    }
+
+    pub fn lose_connection(&mut self) {
+        self.is_outage = true;
+    }
+
+    /// `old` no longer leads. Whether the alarm was false is not known yet.
+    pub fn change_leader(&mut self, old: LogId) {
+        self.deposed = self.end_silence().map(|time| (old, time, self.timed_at));
+    }
+
+    /// If a slow spell has cost that replica the lead, the next leader is allowed twice as long.
+    pub fn hear_replica(&mut self, log: LogId) {
+        if let Some((_, time, at)) = self.deposed.take_if(|it| it.0 == log)
+            && self.timed_at.since(at) < ALIBI
+        {
             self.longest = self.longest.max((time, self.timed_at));
         }
     }
@@ -126,6 +164,28 @@ mod tests {
             vigil.hear();
         }
         vigil.tick(vigil.timed_at + MEMORY, false);
+        assert_eq!(lost_after(&mut vigil), Some(130));
+    }
+
+    #[test]
+    fn a_deposed_leader_s_silence_counts_only_if_it_is_soon_heard_again() {
+        for (unheard, expected) in [(ALIBI / 2, 230), (ALIBI, 130)] {
+            let mut vigil = answered();
+            assert_eq!(lost_after(&mut vigil), Some(130));
+            vigil.change_leader(LogId(0));
+            vigil.hear_replica(LogId(1));
+            vigil.tick(vigil.timed_at + unheard, false);
+            vigil.hear_replica(LogId(0));
+            assert_eq!(lost_after(&mut vigil), Some(expected));
+        }
+    }
+
+    #[test]
+    fn a_silence_that_outlasted_its_connection_does_not_count() {
+        let mut vigil = answered();
+        assert_eq!(lost_after(&mut vigil), Some(130));
+        vigil.lose_connection();
+        vigil.hear();
         assert_eq!(lost_after(&mut vigil), Some(130));
     }
 
