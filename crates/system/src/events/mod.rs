@@ -17,6 +17,7 @@ mod retention;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, Scratch};
+use daybook_format::excuse::Excuse;
 use daybook_format::{Entry, Kind, Op, Position, Space, key, reads};
 use daybook_query::Bounds;
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
@@ -89,6 +90,9 @@ impl Walk<'_> {
         let mut has_followed = false;
         if let Kind::Genesis { cluster, .. } = entry.header.kind {
             retention::genesis(entry, cluster, out)?;
+        }
+        if let Some(excuse) = Excuse::in_body(&entry.body)? {
+            retention::excuse(entry, &excuse, out)?;
         }
         for write in entry.body.writes() {
             match Space::of(write.key).unwrap_or(Space::RESERVED) {

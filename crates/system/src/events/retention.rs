@@ -1,5 +1,6 @@
-//! The events about the history itself: its start, restores, upgrades, holds and expiry.
+//! The events about the history itself: its start, restores, excuses, upgrades, holds and expiry.
 
+use daybook_format::excuse::Excuse;
 use daybook_format::{ClusterId, ClusterVersion, Entry, Op, Position, Write, key};
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, Type, text};
@@ -10,6 +11,11 @@ use super::output::{Flow, Output, member};
 pub(super) fn genesis(entry: &Entry<'_>, cluster: ClusterId, out: &mut Output<'_>) -> Flow {
     let kind = if is_first(entry) { "create cluster" } else { "restore" };
     out.change(entry, kind, "", vec![member("cluster", cluster.to_string())])
+}
+
+pub(super) fn excuse(entry: &Entry<'_>, excuse: &Excuse, out: &mut Output<'_>) -> Flow {
+    let names = Vec::from_iter(excuse.excused().map(|it| it.to_string()));
+    out.change(entry, "excuse", &names.join(", "), Vec::new())
 }
 
 fn is_first(entry: &Entry<'_>) -> bool {
