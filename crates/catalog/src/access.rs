@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
-use daybook_format::Space;
+use daybook_format::{Space, Timestamp};
 use daybook_value::{SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,12 @@ pub struct Role {
     /// How many times it has lost `LOGIN`. Each time ends its sessions and passes for good.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub lockouts: u64,
+    /// `VALID UNTIL`: from then on it cannot log in. It needs cluster version 8, as does the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub valid_until: Option<Timestamp>,
+    /// The most sessions that it may have on one projection, unless it is a superuser.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub connection_limit: Option<u32>,
     pub superuser: bool,
     /// `BYPASSRLS`. Members do not inherit it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -61,6 +67,8 @@ impl Role {
             name,
             login: false,
             lockouts: 0,
+            valid_until: None,
+            connection_limit: None,
             superuser: false,
             bypasses_policies: false,
             sealed_verifier: None,

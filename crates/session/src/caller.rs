@@ -319,6 +319,14 @@ impl Callers {
         self.0.lock().get(&session).cloned()
     }
 
+    /// Runs `admit` if fewer than `limit` have been admitted as the role, and says whether it did.
+    /// The two are one step, so that logins which race cannot pass the limit together.
+    pub fn admit_below(&self, role: RoleId, limit: usize, admit: impl FnOnce()) -> bool {
+        let all = self.0.lock();
+        let admitted = all.values().filter(|it| it.role == role && it.is_admitted()).count();
+        (admitted < limit).then(admit).is_some()
+    }
+
     /// In order of number.
     pub fn all(&self) -> Vec<Arc<Caller>> {
         let mut all: Vec<_> = self.0.lock().values().cloned().collect();

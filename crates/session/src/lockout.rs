@@ -21,9 +21,20 @@ pub(crate) struct Admission {
 }
 
 impl Caller {
-    pub fn admit(&self, role: &Role) {
+    /// Fails with `53300` if the role has as many sessions here as it may.
+    pub fn admit(&self, role: &Role) -> Result<()> {
         let version = self.engine.0.projection.view().schema_changed();
-        self.admission.get_or_init(|| Admission { version, lockouts: role.lockouts });
+        let admit = || _ = self.admission.set(Admission { version, lockouts: role.lockouts });
+        let Some(limit) = role.connection_limit.filter(|_| !role.superuser) else {
+            admit();
+            return Ok(());
+        };
+        if self.engine.0.callers.admit_below(role.id, limit as usize, admit) {
+            return Ok(());
+        }
+        let message = format!("too many connections for role \"{}\"", role.name);
+        Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message)
+            .with_detail(format!("Its CONNECTION LIMIT is {limit} on each projection.")))
     }
 
     /// Until then its name is only what a stranger has typed.

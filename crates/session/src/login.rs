@@ -7,7 +7,7 @@ use std::time::Duration;
 use daybook_catalog::{Role, RoleId, Verifier};
 use daybook_format::Position;
 use daybook_projection::{ReadAt, State};
-use daybook_read_log::Room;
+use daybook_read_log::{Room, wall_clock};
 use daybook_runtime::{random, sleep_until, timeout};
 use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
@@ -69,12 +69,16 @@ impl Login {
         &self.verifier
     }
 
+    fn valid_role(&mut self) -> Option<Role> {
+        self.role.take().filter(|role| !has_expired(&self.seat.0.engine.0, role))
+    }
+
     /// The client has proved its password. `asked` are the settings that it wants to start with.
-    pub fn accept(self, asked: &[(String, String)]) -> Result<Session> {
-        let Some(role) = &self.role else { return Err(self.refuse()) };
+    pub fn accept(mut self, asked: &[(String, String)]) -> Result<Session> {
+        let Some(role) = self.valid_role() else { return Err(self.refuse()) };
         let caller = Arc::clone(&self.seat.0);
         caller.witness(Event::Login);
-        open(self.seat, role, asked).inspect_err(|error| caller.witness_ending(error, ""))
+        open(self.seat, &role, asked).inspect_err(|error| caller.witness_ending(error, ""))
     }
 
     /// [`Login::accept`], once the login's record is safe. Even a refused setting confirms a password.
@@ -85,13 +89,13 @@ impl Login {
     }
 
     /// As [`Login::accept`], for a client that will open a session for each request.
-    pub async fn into_pass(self, lifetime: Duration) -> Result<Pass> {
-        let Some(role) = &self.role else { return Err(self.refuse()) };
+    pub async fn into_pass(mut self, lifetime: Duration) -> Result<Pass> {
+        let Some(role) = self.valid_role() else { return Err(self.refuse()) };
         let caller = &*self.seat.0;
         caller.witness(Event::Login);
         caller.waits.renew(caller.engine.0.default_settings.wait_limit);
         caller.wait_for_records().await?;
-        Ok(Pass::new(&caller.engine.0, role, caller.peer, lifetime))
+        Ok(Pass::new(&caller.engine.0, &role, caller.peer, lifetime))
     }
 
     /// Runs `proof` in its turn, and refuses after a pause if it gives `None`.
@@ -102,8 +106,10 @@ impl Login {
         let today = role_in(&engine.0, &roles_in_force(&engine.0).await?, self.role())?;
         let secret = |role: &Role| (role.id, role.lockouts, role.sealed_verifier.clone());
         let is_current = |role: &Role| today.as_ref().map(secret) == Some(secret(role));
-        match proof().filter(|_| self.role.as_ref().is_none_or(is_current)) {
-            Some(proved) => Ok((self, proved)),
+        // An expired role waits as a wrong password does, or the time would tell that it was right.
+        let is_valid = !today.as_ref().is_some_and(|role| has_expired(&engine.0, role));
+        match proof().filter(|_| is_valid && self.role.as_ref().is_none_or(is_current)) {
+            Some(proved) => Ok((Self { role: self.role.and(today), ..self }, proved)),
             None => {
                 let refusal = self.refuse();
                 sleep_until(turn.fail()).await;
@@ -121,7 +127,7 @@ impl Login {
 }
 
 pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Result<Session> {
-    seat.0.admit(role);
+    seat.0.admit(role)?;
     let mut settings = seat.0.engine.0.default_settings.clone();
     settings.fix("session_authorization", &role.name);
     settings.fix("is_superuser", if role.superuser { "on" } else { "off" });
@@ -141,6 +147,16 @@ pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Resul
         settings.fix(ROLE, "none");
     }
     Ok(Session::new(seat, settings))
+}
+
+/// Whether its `VALID UNTIL` has passed. This machine's clock counts unless the log's show it to be wrong.
+pub(crate) fn has_expired(shared: &Shared, role: &Role) -> bool {
+    let has_expired =
+        role.valid_until.is_some_and(|until| until <= shared.projection.present(wall_clock()));
+    if has_expired {
+        tracing::warn!(role = role.name, "this role's VALID UNTIL has passed");
+    }
+    has_expired
 }
 
 /// The role of this name, with its password.

@@ -12,12 +12,12 @@ use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::Shared;
-use crate::login::{check_serving, open, role_in, roles_in_force};
+use crate::login::{check_serving, has_expired, open, role_in, roles_in_force};
 use crate::{Engine, Session};
 
-/// Opens sessions on any projection of the cluster, until it expires, or the role's password
-/// changes or it loses `LOGIN`. It is as secret as that password. A projection's files are enough to make one, so take
-/// none from the network but from a present member.
+/// Opens sessions on any projection of the cluster, until it or its role expires, or the role's
+/// password changes or it loses `LOGIN`. It is as secret as that password. A projection's files are
+/// enough to make one, so take none from the network but from a present member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
     claim: Claim,
@@ -55,6 +55,7 @@ impl Pass {
         let holds = |role: &Role| {
             hmac::verify(&shared.secret, &claim.signed_bytes(role), tag).is_ok()
                 && wall_clock() < claim.expires
+                && !has_expired(shared, role)
         };
         role_in(shared, today, &claim.role)?.filter(holds).ok_or_else(|| {
             let message = "this login has expired, or its role has changed; log in again";

@@ -10,7 +10,7 @@ use crate::objects::{DEFAULT_GRANTS, class, oid_of, role_oid};
 
 const ROLE: &str = "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool,
     rolcreatedb bool = f, rolcanlogin bool, rolreplication bool = f,
-    rolconnlimit int4 = -1, rolpassword text = ********, rolvaliduntil timestamptz = null,
+    rolconnlimit int4, rolpassword text = ********, rolvaliduntil timestamptz,
     rolbypassrls bool, rolconfig text[], oid oid";
 
 pub(super) const TABLES: &[Declaration] = &[
@@ -98,6 +98,8 @@ fn role_row(listing: Listing, role: &Role) -> Row {
         !role.inherits_nothing,
         role.superuser,
         role.login,
+        role.connection_limit.map_or(-1, i64::from),
+        role.valid_until,
         role.bypasses_policies,
         settings,
         role_oid(role.id)

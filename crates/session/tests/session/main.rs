@@ -34,6 +34,7 @@ mod repeats;
 mod reruns;
 mod retries;
 mod revocations;
+mod role_limits;
 mod schema_errors;
 mod seeded;
 mod several_positions;

@@ -6,7 +6,8 @@ use daybook_catalog::{
     Access, Catalog, Command, Condition, DefaultGrants, Grants, NewObjects, Policy, Privileges,
     ReadLogMode, ReadRate, Role, RoleId, RowSecurity, spaces,
 };
-use daybook_format::{Entry, Space, Write};
+use daybook_format::{Entry, Space, Timestamp, Write};
+use daybook_value::{Context, Type, text};
 
 use super::facts::{Thing, compare, compare_parts};
 use super::names::Sides;
@@ -46,6 +47,8 @@ pub(super) fn role(entry: &Entry<'_>, sides: Sides<'_>, id: RoleId, out: &mut Ou
 fn describe_role(role: &Role) -> Thing {
     let Role {
         login,
+        valid_until,
+        connection_limit,
         superuser,
         bypasses_policies,
         sealed_verifier,
@@ -58,8 +61,12 @@ fn describe_role(role: &Role) -> Thing {
         member_of: _,
         defaults: _,
     } = role;
+    let in_utc =
+        |time: Timestamp| text::to_string(Type::TIMESTAMPTZ, &time.into(), &Context::default());
     let thing = Thing::new("role")
         .with("login", *login)
+        .with("valid_until", valid_until.map(in_utc))
+        .with("connection_limit", *connection_limit)
         .with("superuser", *superuser)
         .with("bypassrls", *bypasses_policies)
         .with("noinherit", *inherits_nothing)

@@ -3,8 +3,8 @@
 use daybook_catalog::{
     Privileges, QualifiedName, Relation, RoleId, SYSTEM_SCHEMAS, Schema, bearers, spaces,
 };
+use daybook_format::Space;
 use daybook_format::probe::planted;
-use daybook_format::{ClusterVersion, Space};
 use daybook_query::identifier;
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
@@ -214,11 +214,8 @@ impl Editor<'_, '_> {
             && let Some((_, id)) = spaces::GRANTABLE.iter().find(|(known, _)| *known == name)
         {
             // 0.6.0 could not revoke it.
-            if *id == spaces::EVENTS && self.cluster_version()? < Some(ClusterVersion::EIGHTH) {
-                let what = "a grant on daybook.events, before cluster version 8,";
-                return Err(
-                    SqlError::unsupported(what).with_hint("Finish the upgrade of every member.")
-                );
+            if *id == spaces::EVENTS {
+                self.require_eighth_version("a grant on daybook.events")?;
             }
             return Ok(vec![(*id, format!("daybook.{name}"))]);
         }

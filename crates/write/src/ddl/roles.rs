@@ -1,9 +1,9 @@
 //! `CREATE`, `ALTER` and `DROP ROLE`, and membership.
 
 use daybook_catalog::{Catalog, Change, ReadRate, Role, RoleId, Verifier, is_portable_password};
-use daybook_format::ClusterVersion;
+use daybook_format::{ClusterVersion, Timestamp};
 use daybook_query::identifier;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use sqlparser::ast;
 
 use super::Editor;
@@ -108,6 +108,9 @@ impl Editor<'_, '_> {
         if role.id == RoleId::ADMINISTRATOR && !is_whole {
             return Err(denied("the administrator must keep LOGIN, SUPERUSER and a password"));
         }
+        if role.id == RoleId::ADMINISTRATOR && role.valid_until.is_some() {
+            return Err(denied("the administrator's login cannot expire"));
+        }
         if options.iter().any(|option| matches!(option, ast::RoleOption::Password(_))) {
             let Change { key, value } = role.password_change();
             keys::set(self.run.txn, key, value)?;
@@ -152,16 +155,19 @@ impl Editor<'_, '_> {
                 .with_hint("Another superuser can."));
         }
         // 0.6.0 would pass over the setting, and answer at any rate.
-        if role.settings.contains_key(ReadRate::SETTING)
-            && self.cluster_version()? < Some(ClusterVersion::EIGHTH)
-        {
-            let what = format!("{}, before cluster version 8,", ReadRate::SETTING);
-            return Err(
-                SqlError::unsupported(what).with_hint("Finish the upgrade of every member.")
-            );
+        if role.settings.contains_key(ReadRate::SETTING) {
+            self.require_eighth_version(ReadRate::SETTING)?;
         }
         self.catalog.put_role(role);
         Ok(())
+    }
+
+    pub(super) fn require_eighth_version(&self, what: &str) -> Result<()> {
+        if self.cluster_version()? >= Some(ClusterVersion::EIGHTH) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format!("{what}, before cluster version 8,"))
+            .with_hint("Finish the upgrade of every member."))
     }
 
     fn set_option(&self, role: &mut Role, option: &ast::RoleOption) -> Result<()> {
@@ -178,6 +184,17 @@ impl Editor<'_, '_> {
             O::Password(password) => {
                 let key = &self.run.writer.key;
                 role.sealed_verifier = verifier(password)?.map(|new| key.seal(&role.name, &new));
+            }
+            // 0.6.0 would pass over these two, and let the role in.
+            O::ValidUntil(time) => {
+                role.valid_until = expiry(time, self.run.context.settings)?;
+                role.valid_until.map_or(Ok(()), |_| self.require_eighth_version("VALID UNTIL"))?;
+            }
+            O::ConnectionLimit(number) => {
+                role.connection_limit = connection_limit(number)?;
+                if role.connection_limit.is_some() {
+                    self.require_eighth_version("CONNECTION LIMIT")?;
+                }
             }
             // Every role is like this already.
             O::CreateDB(false) | O::CreateRole(false) | O::Replication(false) => {}
@@ -292,6 +309,33 @@ fn setting_text(value: &ast::Expr) -> String {
         ast::Expr::Identifier(word) => identifier(word),
         ast::Expr::Value(literal) if let Some(text) = literal.clone().into_string() => text,
         other => other.to_string(),
+    }
+}
+
+/// `None` for never. No error here quotes the text, which may be a password in the wrong place.
+fn expiry(written: &ast::Expr, context: &Context) -> Result<Option<Timestamp>> {
+    let given = match written {
+        ast::Expr::Value(literal) => literal.clone().into_string(),
+        _ => None,
+    };
+    let given = given.ok_or_else(|| SqlError::syntax("VALID UNTIL takes a quoted time"))?;
+    match text::parse(Type::TIMESTAMPTZ, &given, context) {
+        Ok(Value::TimestampTz(time)) if time != daybook_value::Timestamp::INFINITY => {
+            Ok(Some(time.into()))
+        }
+        Ok(_) => Ok(None),
+        Err(error) => Err(SqlError::new(error.code, "the time after VALID UNTIL is not valid")
+            .with_hint("Write it as '2030-01-31 18:00+01', or 'infinity' for never.")),
+    }
+}
+
+/// `None` for -1.
+fn connection_limit(written: &ast::Expr) -> Result<Option<u32>> {
+    match written.to_string().parse::<i32>() {
+        Ok(limit @ -1..) => Ok(limit.try_into().ok()),
+        _ => Err(SqlError::invalid_parameter(
+            "a connection limit must be a whole number, or -1 for none",
+        )),
     }
 }
 

@@ -3,9 +3,11 @@
 mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use daybook_catalog::{ClusterKey, genesis};
-use daybook_format::{Body, ClusterVersion, Write, key};
+use daybook_format::excuse::{Excuse, ExcuseId, Vouched};
+use daybook_format::{Body, ClusterVersion, Incarnation, Position, Tip, Write, key};
 use daybook_projection::standalone::Standalone;
 use daybook_session::{Engine, Options, Session};
 use serde_json::{Value, json};
@@ -271,7 +273,7 @@ async fn a_start_must_be_in_this_log_and_the_rows_need_no_sort() {
 }
 
 #[tokio::test]
-async fn nothing_that_names_the_events_is_stored_before_cluster_version_8() {
+async fn what_an_older_build_would_misread_is_not_stored_before_cluster_version_8() {
     let (newest, mut first) = (genesis("admin", "secret", &ClusterKey::new(KEY)), Vec::new());
     let body = Body::decode(&newest).unwrap();
     let lowered = |it| match it {
@@ -279,7 +281,7 @@ async fn nothing_that_names_the_events_is_stored_before_cluster_version_8() {
         _ => it,
     };
     Body::encode(body.label, body.writes().map(lowered), &mut first);
-    let running = Standalone::with_delay(&first, 2, std::time::Duration::ZERO);
+    let running = Standalone::with_delay(&first, 2, Duration::ZERO);
     let engines = [0, 1].map(|n| Engine::new(running.projection(n), KEY, Options::default()));
     let cluster = Cluster { engines, running };
     let mut admin = cluster.session(0, "admin").await;
@@ -287,7 +289,10 @@ async fn nothing_that_names_the_events_is_stored_before_cluster_version_8() {
         "GRANT SELECT ON daybook.events TO PUBLIC",
         "CREATE VIEW v AS SELECT kind FROM daybook.events(0)",
         "CREATE VIEW w AS SELECT kind FROM daybook.events(0, '')",
+        "CREATE ROLE brief VALID UNTIL '2030-01-01'",
+        "CREATE ROLE few CONNECTION LIMIT 5",
     ];
+    run(&mut admin, "CREATE ROLE usual VALID UNTIL 'infinity' CONNECTION LIMIT -1").await;
     for sql in stored {
         assert_eq!(say(&mut admin, sql).await, ["error 0A000"], "{sql}");
     }
@@ -297,4 +302,20 @@ async fn nothing_that_names_the_events_is_stored_before_cluster_version_8() {
     for sql in stored {
         run(&mut admin, sql).await;
     }
+}
+
+#[tokio::test]
+async fn an_excuse_names_its_replicas_and_not_its_reason() {
+    let cluster = Cluster::start();
+    let vouched = Some(Vouched { incarnation: Incarnation(1), life: None });
+    let replicas = vec![None, vouched, None, vouched, vouched];
+    let body = Excuse { id: ExcuseId(1), replicas, best: Tip::ORIGIN }.body(Position::new(3), MARK);
+    let body = Body::decode(&body).unwrap();
+    let mut attempts = cluster.running.projection(0).attempts(Duration::from_secs(60));
+    let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
+    body.writes().for_each(|it| txn.insert(it.key.to_vec(), it.value.to_vec()).unwrap());
+    attempts.finish(&txn, body.label).await.unwrap();
+    let sql = "SELECT n, kind, role, object, detail FROM daybook.events(1)";
+    let found = say(&mut cluster.session(1, "admin").await, sql).await;
+    assert_eq!(found, ["| 1 | excuse | NULL | log1, log3 | {}"]);
 }
