@@ -1,5 +1,6 @@
 //! `/metrics`, in Prometheus's text format.
 
+mod background;
 mod hops;
 mod witnesses;
 
@@ -68,6 +69,7 @@ pub(crate) fn render(node: &Node) -> String {
             projection(&mut page, handle);
             hops::of_projection(&mut page, handle.projection.status().proposal_times);
             store(&mut page, handle);
+            background::of_projection(&mut page, handle);
             let cache = handle.cache.as_ref().map(|it| it.report(handle.projection.store()));
             page.flag(
                 "cache_failing",

@@ -32,10 +32,10 @@ const MAX_PATIENCE: Duration = Duration::from_secs(600);
 const RETRY_GAP: Duration = Duration::from_millis(250);
 /// A peer that could not answer is asked only if no other can be, for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
-/// While new entries wait, one slice in this many is still of the pass.
+/// While new entries wait, up to one slice in this many is still of the pass.
 const PASS_EVERY: u64 = 8;
-/// Summaries of new entries that are kept for peers: several windows, at the highest rates.
-const KEPT_SUMMARIES: usize = 1024;
+/// Summaries of new entries that are kept for peers: half a minute's, at 250,000 entries a second.
+const KEPT_SUMMARIES: usize = 4096;
 /// Failing for this long is reported.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// The rest after a pass is four times its length, within these.
@@ -101,6 +101,8 @@ pub struct Surroundings<'a> {
     /// The other projections that can be reached.
     pub peers: &'a [ProjectionId],
     pub log: &'a dyn Entries,
+    /// Whether a step may take a slice of old rows.
+    pub may_pass: bool,
 }
 
 struct Pass {
@@ -197,6 +199,16 @@ impl Comparer {
         self.recent.as_ref().is_some_and(Recent::is_under_way)
     }
 
+    /// How long the oldest entry that has not been compared has waited.
+    pub fn uncompared_for(&self, now: Time) -> Duration {
+        self.recent.as_ref().map_or(Duration::ZERO, |recent| recent.waited(now))
+    }
+
+    /// Whether it waits for a peer's answer, or to try again.
+    pub fn is_held_up(&self, now: Time) -> bool {
+        self.asked.is_some() || now < self.resume_at || self.wrong.is_some()
+    }
+
     /// Reads at most one slice, or one stretch of the log.
     pub fn step(&mut self, around: &Surroundings<'_>) {
         if around.now < self.resume_at || self.wrong.is_some() {
@@ -239,7 +251,9 @@ impl Comparer {
         let peer = self.choose_peer(around).ok_or("no other projection is in reach")?;
         let slice = self.next_slice(around, view).map_err(|error| error.to_string())?;
         let Some(slice) = slice else {
-            (self.stuck, self.resume_at) = (None, around.now + RETRY_GAP);
+            if around.may_pass {
+                (self.stuck, self.resume_at) = (None, around.now + RETRY_GAP);
+            }
             return Ok(());
         };
         let summary = self.summary(view, &slice).map_err(|error| error.to_string())?;
@@ -257,7 +271,7 @@ impl Comparer {
         if peers.is_empty() { around.peers } else { &peers }.choose(&mut self.rng).copied()
     }
 
-    /// `None` while there is nothing new, and the next pass is not due.
+    /// `None` while there is nothing new, and no slice of a pass is due.
     fn next_slice(
         &mut self,
         around: &Surroundings<'_>,
@@ -269,10 +283,12 @@ impl Comparer {
             self.pass = Some(self.start_pass(around, view)?);
         }
         let least = view.horizon().max(view.reads_floor_moved()?);
-        let old = self.pass.as_ref().map(|Pass { position, after, .. }| {
-            let (horizon, after) = (view.horizon(), after.clone());
-            Slice { position: least.max(*position), horizon, is_recent: false, after }
-        });
+        let old = self.pass.as_ref().filter(|_| around.may_pass).map(
+            |Pass { position, after, .. }| {
+                let (horizon, after) = (view.horizon(), after.clone());
+                Slice { position: least.max(*position), horizon, is_recent: false, after }
+            },
+        );
         self.turns += 1;
         Ok(if self.turns.is_multiple_of(PASS_EVERY) { old.or(new) } else { new.or(old) })
     }

@@ -15,6 +15,7 @@ struct Peers {
     stores: Vec<Store>,
     comparers: Vec<Comparer>,
     is_connected: bool,
+    may_pass: bool,
     /// What each claims as durable, if not all that it has.
     durable: Option<Position>,
     /// Their horizon, if it is above the stores' own.
@@ -39,6 +40,7 @@ impl Peers {
             stores,
             comparers,
             is_connected: true,
+            may_pass: true,
             durable: None,
             horizon: None,
         }
@@ -60,6 +62,7 @@ impl Peers {
             durable,
             peers: &peers,
             log: &self.log,
+            may_pass: self.may_pass,
         };
         match heard {
             Some((from, message)) => self.comparers[me].hear(&around, id(from), message),
@@ -183,6 +186,53 @@ fn new_entries_are_compared_within_seconds_however_long_a_pass_takes() {
     let forged = truth.edited(|deeds| deeds[100_549].writes[0].2[0] = b'!');
     let findings = follow(&mut Peers::new(&truth, &[&truth, &forged]));
     assert_eq!(findings[15][1], Finding::Wrong { position: at(100_550) });
+}
+
+#[test]
+fn projections_that_are_behind_by_different_times_cut_the_same_slices() {
+    let truth = long_history();
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    (peers.durable, peers.may_pass) = (Some(at(100_000)), false);
+    peers.run(1);
+    let [early, late] = [(0, 101_000), (1, 103_000)].map(|(me, durable)| {
+        peers.durable = Some(at(durable));
+        let mut reached = Vec::new();
+        for _ in 0..10 {
+            peers.act(me, None);
+            let Finding::Comparing { position, .. } = peers.findings()[me] else { panic!() };
+            reached.push(position.get() - 100_000);
+        }
+        reached.dedup();
+        reached
+    });
+    assert_eq!(early, [399, 799]);
+    assert_eq!(late, [399, 799, 1199, 1599, 1999, 2399, 2799]);
+}
+
+#[test]
+fn a_backlog_keeps_its_age_until_it_has_been_compared() {
+    let truth = long_history();
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    (peers.durable, peers.may_pass) = (Some(at(100_000)), false);
+    peers.run(1);
+    (peers.durable, peers.now) = (None, peers.now + Duration::from_secs(30));
+    let ages = [(); 3].map(|()| {
+        peers.act(0, None);
+        peers.comparers[0].uncompared_for(peers.now).as_secs()
+    });
+    assert_eq!(ages, [24, 20, 16]);
+}
+
+#[test]
+fn a_pass_that_is_held_back_holds_up_no_new_entry_and_goes_on_later() {
+    let truth = History::new(600, 100, 10);
+    let mut peers = Peers::new(&truth, &[&truth, &truth]);
+    (peers.durable, peers.may_pass) = (Some(at(300)), false);
+    peers.run(1);
+    peers.durable = None;
+    assert_eq!(peers.run(10)[0], Finding::Comparing { since: at(300), position: at(600) });
+    peers.may_pass = true;
+    assert_eq!(peers.run(5)[0], Finding::Agreed { position: at(600) });
 }
 
 #[test]

@@ -1,18 +1,20 @@
-//! The thread that runs the standing comparison, within its share of one core, and the task that
+//! The thread that runs the standing comparison, within its budget, and the task that
 //! has the log replicas' trees compared.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_cluster::{Lane, Network, Peer};
 use daybook_disk::Disk;
 use daybook_evidence::compare::{Comparer, Finding, Message, Surroundings};
 use daybook_format::protocol::{Claim, OWN_WAIT_LIMIT};
-use daybook_format::{Position, ProjectionId};
+use daybook_format::{Position, ProjectionId, Time};
 use daybook_lock::Mutex;
 use daybook_projection::{Failure, PeerMessage, Projection, State};
 
+use super::budget::{Spent, Work};
+use super::pace::Pace;
 use crate::clock;
 use crate::process::{Priority, spawn_worker};
 use crate::remote_log::RemoteLog;
@@ -23,12 +25,10 @@ const CONDEMNED: &str = "wrong-rows";
 const QUEUE: usize = 256;
 /// How often each projection has the trees compared, when nobody else asks for evidence.
 const AUDIT_GAP: Duration = Duration::from_secs(10);
+/// Between steps, unless new entries are ready to be compared.
 const MIN_GAP: Duration = Duration::from_millis(20);
-/// Its share is this many times larger while new entries wait. One share cannot keep up with a peak.
-const SHARES_FOR_NEWS: u32 = 4;
-/// How much of its share it may save up, and how far peers' questions may put off its own.
-const MAX_CREDIT: Duration = Duration::from_secs(5);
-const MAX_DEBT: Duration = Duration::from_secs(2);
+/// While its pass rests, it still looks for new entries this often.
+const MAX_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Default)]
 pub(crate) struct Progress {
@@ -49,7 +49,7 @@ impl Comparison {
         projection: &Projection,
         disk: Arc<dyn Disk>,
         network: &Network,
-        percent: u8,
+        pace: Arc<Pace>,
     ) -> Self {
         let ((messages, queue), progress) =
             (sync_channel(QUEUE), Arc::<Mutex<Progress>>::default());
@@ -71,7 +71,7 @@ impl Comparison {
             async move { asker.ask_log(query, OWN_WAIT_LIMIT).await.ok() }
         });
         let (projection, network) = (projection.clone(), network.clone());
-        let worker = Worker { projection, disk, network, log, percent, progress };
+        let worker = Worker { projection, disk, network, log, pace, progress };
         spawn_worker("compare", Priority::Background, move || worker.run(&queue));
         comparison
     }
@@ -92,31 +92,44 @@ struct Worker {
     disk: Arc<dyn Disk>,
     network: Network,
     log: RemoteLog,
-    percent: u8,
+    pace: Arc<Pace>,
     progress: Arc<Mutex<Progress>>,
 }
 
 impl Worker {
     fn run(&self, queue: &Receiver<(ProjectionId, Message)>) {
-        let (mut comparer, mut step_at) = (Comparer::new(rand::random()), Instant::now());
-        // When the processor time used so far, for peers too, will have been earned.
-        let (mut paid_at, mut used) = (Instant::now(), clock::thread_cpu());
+        let (mut comparer, mut stepped_at) = (Comparer::new(rand::random()), clock::time());
+        let mut charged = clock::thread_cpu();
         loop {
-            let wait = step_at.checked_duration_since(Instant::now());
-            match wait.map_or(Err(RecvTimeoutError::Timeout), |wait| queue.recv_timeout(wait)) {
-                Ok((from, message)) => self.around(|around| comparer.hear(around, from, message)),
+            let wait = self.next_step(&comparer, stepped_at).since(clock::time());
+            let heard = match wait {
+                Duration::ZERO => Err(RecvTimeoutError::Timeout),
+                wait => queue.recv_timeout(wait),
+            };
+            let passes = comparer.passes;
+            let work = match heard {
+                Ok((from, message)) => {
+                    let work = work_of(&message);
+                    self.around(|around| comparer.hear(around, from, message));
+                    work
+                }
                 Err(RecvTimeoutError::Timeout) => {
                     self.around(|around| comparer.step(around));
-                    let (now, before) =
-                        (Instant::now(), std::mem::replace(&mut used, clock::thread_cpu()));
-                    let shares = if comparer.has_news() { SHARES_FOR_NEWS } else { 1 };
-                    let cost = (used - before) * 100 / (shares * u32::from(self.percent));
-                    let earliest = now.checked_sub(MAX_CREDIT).unwrap_or(now);
-                    paid_at = (paid_at.max(earliest) + cost).min(now + MAX_DEBT);
-                    let soonest = now + MIN_GAP;
-                    step_at = if comparer.is_on_trial() { soonest } else { paid_at.max(soonest) };
+                    stepped_at = clock::time();
+                    comparer.outbox.iter().find_map(|(_, message)| work_of(message))
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
+            };
+            self.pace.note_uncompared(comparer.uncompared_for(clock::time()));
+            let before = std::mem::replace(&mut charged, clock::thread_cpu());
+            if let Some(work) = work {
+                self.pace.charge(work, Spent { working: charged - before, ..Spent::default() });
+            }
+            if !comparer.has_news() {
+                self.pace.settle(Work::CompareNew);
+            }
+            if comparer.passes > passes {
+                self.pace.settle(Work::CompareOld);
             }
             for (to, message) in comparer.outbox.drain(..) {
                 let bytes = postcard::to_stdvec(&message).expect("a message encodes");
@@ -130,6 +143,17 @@ impl Worker {
         }
     }
 
+    fn next_step(&self, comparer: &Comparer, last: Time) -> Time {
+        if comparer.is_on_trial() {
+            last + MIN_GAP
+        } else if comparer.has_news() {
+            let gap = if comparer.is_held_up(clock::time()) { MIN_GAP } else { Duration::ZERO };
+            self.pace.due(Work::CompareNew).max(last + gap)
+        } else {
+            self.pace.due(Work::CompareOld).clamp(last + MIN_GAP, last + MAX_GAP)
+        }
+    }
+
     fn around(&self, work: impl FnOnce(&Surroundings<'_>)) {
         let status = self.projection.status();
         let view = (status.state == State::Serving).then(|| self.projection.view());
@@ -139,6 +163,7 @@ impl Worker {
             durable: status.durable.map(|tip| tip.position).unwrap_or_default(),
             peers: &self.network.connected_full_projections(),
             log: &self.log,
+            may_pass: self.pace.due(Work::CompareOld) <= clock::time(),
         });
     }
 
@@ -162,6 +187,12 @@ impl Worker {
         *self.progress.lock() =
             Progress { finding, items: comparer.items, passes: comparer.passes };
     }
+}
+
+/// What the reading of a slice counts as, whether for this projection's question or for a peer's.
+fn work_of(message: &Message) -> Option<Work> {
+    let Message::Ask { slice, .. } = message else { return None };
+    Some(if slice.is_recent { Work::CompareNew } else { Work::CompareOld })
 }
 
 /// Asks for a checkpoint now and then, so that a wrong tree is found before anyone needs it.

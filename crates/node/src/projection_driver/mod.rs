@@ -36,8 +36,10 @@ use crate::report::{NodeState, ProjectionReport, Rebuild, RoleReport};
 use crate::{NodeError, clock};
 
 mod applier;
+mod budget;
 mod certificate;
 mod comparison;
+mod pace;
 mod shedding;
 mod stranded;
 mod timekeeper;
@@ -45,8 +47,10 @@ mod witnesses;
 mod workers;
 
 use applier::Applier;
+pub(crate) use budget::Work;
 use certificate::ShownCertificate;
 use comparison::Comparison;
+use pace::Pace;
 use shedding::Shedding;
 use timekeeper::Timekeeper;
 pub(crate) use workers::StoreHealth;
@@ -67,6 +71,7 @@ pub(crate) struct ProjectionHandle {
     pub certificate: Arc<ShownCertificate>,
     pub health: Arc<StoreHealth>,
     pub comparison: Comparison,
+    pub pace: Arc<Pace>,
     pub shedding: Shedding,
     pub archiver: Archiver,
     pub cache: Option<Cache>,
@@ -124,8 +129,8 @@ impl ProjectionHandle {
             projection.note_revoked_peer();
         }
 
-        let comparison =
-            Comparison::start(&projection, disk.clone(), network, settings.compare_percent);
+        let pace = Arc::new(Pace::new(projection.store().clone(), settings.compare_percent));
+        let comparison = Comparison::start(&projection, disk.clone(), network, pace.clone());
 
         let signing = membership.home().secret(membership.me(), KeyFile::Signing)?.expose();
         let receipt_key =
@@ -138,7 +143,7 @@ impl ProjectionHandle {
             memory_id: memory.as_ref().map_or_else(rand::random, |(_, id)| *id),
             memory: memory.map(|(folder, _)| folder),
             witnesses: Some(Arc::new(witnesses::Link { network: network.clone(), logs })),
-            before_sync: if network.is_loopback() { workers::wait_for_neighbours } else { || {} },
+            before_sync: if network.is_loopback() { pace::wait_for_neighbours } else { || {} },
             // A boot that cannot be named must not pass for the last one.
             boot: crate::marker::boot().map_or_else(|_| rand::random(), |boot| boot as u64) | 1,
             ..session_options(settings)
@@ -149,7 +154,7 @@ impl ProjectionHandle {
         tokio::spawn(account_for_removed(engine.clone(), projection.clone(), membership.clone()));
 
         let shedding = Shedding::start(&projection, &server, disk, membership, network);
-        let peers = workers::start(&projection, network, membership, &health);
+        let peers = workers::start(&projection, network, membership, &health, &pace);
         lending.start(&projection, questions);
         let driver = ProjectionDriver {
             projection: projection.clone(),
@@ -158,6 +163,7 @@ impl ProjectionHandle {
             applier: Applier::start(&projection, &engine, network, waker.clone()),
             peers,
             comparison: comparison.clone(),
+            pace: pace.clone(),
             shedding: shedding.clone(),
             lending,
         };
@@ -182,6 +188,7 @@ impl ProjectionHandle {
                 certificate,
                 health,
                 comparison,
+                pace,
                 shedding,
                 archiver,
                 cache,
@@ -363,6 +370,7 @@ struct ProjectionDriver {
     applier: Applier,
     peers: SyncSender<PeerInput>,
     comparison: Comparison,
+    pace: Arc<Pace>,
     shedding: Shedding,
     lending: Lending,
 }
@@ -445,7 +453,7 @@ impl ProjectionDriver {
 
     fn review(&self, (told, source): &mut (State, Option<LogId>)) {
         let status = self.projection.status();
-        workers::note_pending_writes(status.pending_writes);
+        self.pace.note_pending_writes(status.pending_writes);
         if source.replace(status.source) != Some(status.source) {
             tracing::info!(source = %status.source, "following");
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -11,9 +11,10 @@ use daybook_cluster::{Membership, Network, Roster};
 use daybook_lock::Mutex;
 use daybook_projection::{PeerInput, Projection, TICK};
 use daybook_store::{Progress, Store, StoreError};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::watch;
 
+use super::budget::{Spent, Work, rest_after};
+use super::pace::{Pace, is_crowded};
 use crate::clock;
 use crate::process::{Priority, spawn_worker};
 
@@ -23,66 +24,32 @@ const AFTER_ERROR: Duration = Duration::from_millis(250);
 /// A step moves about a megabyte.
 const OVERDUE: Duration = Duration::from_secs(30);
 
-/// With fewer writes waiting than this, a projection is not crowded.
-const CROWD: usize = 24;
-
-/// A process runs one projection.
-static IS_CROWDED: AtomicBool = AtomicBool::new(false);
-
-/// Call it on each tick.
-pub(super) fn note_pending_writes(pending: usize) {
-    IS_CROWDED.store(pending >= CROWD, Relaxed);
-}
-
-/// For projections that share a disk. While they are crowded, each syncs its read log on the same
-/// beat of the machine's clock, so that one flush of the disk serves them all.
-pub(super) fn wait_for_neighbours() {
-    const BEAT_MICROS: u128 = 3000;
-    if IS_CROWDED.load(Relaxed) {
-        let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
-        sleep(Duration::from_micros((BEAT_MICROS - now.as_micros() % BEAT_MICROS) as u64));
-    }
-}
-
 /// One kind of step that the store needs called again and again.
 struct Chore {
     name: &'static str,
-    priority: Priority,
     step: fn(&Store) -> Result<Progress, StoreError>,
-    /// The rest after a step.
-    after_work: fn(&Store, Spent) -> Duration,
+    /// What it is to the budget, if it can wait.
+    work: Option<Work>,
     after_idle: Duration,
-}
-
-/// A step's time.
-#[derive(Clone, Copy)]
-struct Spent {
-    working: Duration,
-    /// For the disk, or for a core.
-    waiting: Duration,
 }
 
 const CHORES: [Chore; 3] = [
     Chore {
         name: "flush",
-        priority: Priority::Background,
         step: |store| store.flush_step(clock::time()),
-        after_work: rest_after_flushing,
+        work: None,
         after_idle: Duration::from_millis(20),
     },
     Chore {
         name: "merge",
-        priority: Priority::Background,
         step: |store| store.merge_step(clock::time()),
-        after_work: rest_after_merging,
+        work: Some(Work::Merge),
         after_idle: Duration::from_millis(50),
     },
-    // A megabyte a step makes about 10 MB a second.
     Chore {
         name: "scrub",
-        priority: Priority::Background,
         step: Store::scrub_step,
-        after_work: |_, _| Duration::from_millis(100),
+        work: Some(Work::Scrub),
         after_idle: Duration::from_secs(30),
     },
 ];
@@ -94,25 +61,8 @@ fn rest_after_flushing(store: &Store, spent: Spent) -> Duration {
     const TAIL_FROM: f64 = 0.4;
     const TAIL_FULL: f64 = 0.8;
     let share = (store.tail_share() - TAIL_FROM) / (TAIL_FULL - TAIL_FROM);
-    rest_while_crowded(spent.working, share.max(LEAST_SHARE))
-}
-
-/// The rest that leaves `worked` as this share of the time.
-fn rest_while_crowded(worked: Duration, share: f64) -> Duration {
-    let share = if IS_CROWDED.load(Relaxed) { share.min(1.0) } else { 1.0 };
-    worked.mul_f64(1.0 / share - 1.0).min(AFTER_ERROR)
-}
-
-/// A merge is many seconds' work, which every projection meets at about the same time. While
-/// clients crowd in, it takes only the share of a core that the pile of runs calls for. Time spent
-/// waiting counts many times over: it shows that the disk or the cores are needed elsewhere.
-fn rest_after_merging(store: &Store, spent: Spent) -> Duration {
-    const WAITING_WEIGHT: u32 = 4;
-    const LEAST_SHARE: f64 = 0.125;
-    const PILE_FROM: f64 = 36.0;
-    const PILE_FULL: f64 = 144.0;
-    let share = (store.runs() as f64 - PILE_FROM) / (PILE_FULL - PILE_FROM);
-    rest_while_crowded(spent.working + WAITING_WEIGHT * spent.waiting, share.max(LEAST_SHARE))
+    let share = if is_crowded() { share.max(LEAST_SHARE) } else { 1.0 };
+    rest_after(spent.working, share).min(AFTER_ERROR)
 }
 
 /// The errors that the store's chores have met.
@@ -153,11 +103,14 @@ pub(super) fn start(
     network: &Network,
     membership: &Membership,
     health: &Arc<StoreHealth>,
+    pace: &Arc<Pace>,
 ) -> SyncSender<PeerInput> {
     let (peers, inputs) = sync_channel(PEER_QUEUE);
     for chore in &CHORES {
         let (store, health, peers) = (projection.store().clone(), health.clone(), peers.clone());
-        spawn_worker(chore.name, chore.priority, move || chore.repeat(&store, &health, &peers));
+        let pace = pace.clone();
+        let repeat = move || chore.repeat(&store, &pace, &health, &peers);
+        spawn_worker(chore.name, Priority::Background, repeat);
     }
     let (projection, network, rosters) =
         (projection.clone(), network.clone(), membership.watch_roster());
@@ -168,7 +121,13 @@ pub(super) fn start(
 }
 
 impl Chore {
-    fn repeat(&self, store: &Store, health: &StoreHealth, peers: &SyncSender<PeerInput>) {
+    fn repeat(
+        &self,
+        store: &Store,
+        pace: &Pace,
+        health: &StoreHealth,
+        peers: &SyncSender<PeerInput>,
+    ) {
         loop {
             let (started, cpu_before) = (Instant::now(), clock::thread_cpu());
             health.stepping.lock().insert(self.name, started);
@@ -178,8 +137,14 @@ impl Chore {
             let spent = Spent { working, waiting: started.elapsed().saturating_sub(working) };
             health.note(self.name, outcome.as_ref().err());
             sleep(match outcome {
-                Ok(Progress::Worked) => (self.after_work)(store, spent),
-                Ok(Progress::Idle) => self.after_idle,
+                Ok(Progress::Worked) => match self.work {
+                    Some(work) => pace.charge(work, spent),
+                    None => rest_after_flushing(store, spent),
+                },
+                Ok(Progress::Idle) => {
+                    self.work.into_iter().for_each(|work| pace.settle(work));
+                    self.after_idle
+                }
                 Err(error) => {
                     _ = peers.send(PeerInput::StoreFailed(error));
                     AFTER_ERROR

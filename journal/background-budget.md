@@ -1,0 +1,60 @@
+# One budget for background work
+
+**The problem.** A build that met the limits for five seconds missed them over a minute. On 10 million prescriptions the slowest 1% of writes once took 642 ms,
+while merging, comparing and scrubbing took 3.2 cores. Each of the three had a pace of its own, and only merging knew of clients.
+
+All 17 nodes and the load shared 32 AMD EPYC cores and one virtual disk, in plain release builds. Waits are median / slowest 1% in ms. No request failed, and no answer was wrong.
+
+## What a long run does
+
+`scripts/benchmark --preload 10000000 --rates 85000 --lead-in 35 --worst 14 minute` sets each second's waits beside the threads' time and the disk's counters.
+
+**Wrong guess: that the three take cores from clients, and so cause the long waits.** In the worst seconds *more* cores are idle, and background work takes no more than before. The disk has slowed.
+
+| One run, at second | Slowest 1% of writes | Idle cores | Time with a thread waiting for the disk | Disk, MB a second | Thousands of writes | Merging, comparing: cores |
+|--:|--:|--:|--:|--:|--:|---|
+| 43 | 62 | 6.3 | 9% | 375 | 10 | 0.7, 1.1 |
+| 72 | 173 | 10.8 | 20% | 365 | 5 | 0.8, 1.4 |
+| 76 | 879 | 17.8 | 30% | 293 | 3 | 0.7, 1.6 |
+| 80, catching up | 196 | 5.8 | 5% | 468 | 12 | 1.1, 1.4 |
+
+All six runs stalled for 5 to 10 s between seconds 65 and 85, and so did three at 100,000, with the stall between seconds 75 and 101. Outside the stalls the slowest 1% of writes took 20 to 60 ms.
+The cluster writes 280 MB a second before its first large merge, and 390 after. Flushes are 125 of that, merges 115, and the logs and their sealing 60 each.
+
+**The comparison could not keep up, whatever its share.** It rested at least 20 ms after each slice of a megabyte, which by arithmetic allows under 100,000 entries a second.
+Once behind, each projection took its whole backlog as one window. Their slices then differed, so each was read twice: for its own question, and for a peer's.
+
+## Lookups of three seconds
+
+One run at 25,000 had lookups of 3 s while no write took over 234 ms. The suspect was the new [waiting batches](waiting-batches.md), and they are innocent.
+An auditor sends a lookup every 20 ms on one connection, and a wait counts from when it was due. So once lookups take over 20 ms, they queue behind each other without bound.
+A pharmacy has 120 ms between its writes. That run had lost 5.2 cores to the host, and its median write took 27 ms.
+
+To check, the log replicas of two small debug clusters were stopped for 30 ms in every 33, side by side:
+
+| | Writes | Lookups |
+|---|---|---|
+| 0.6.0, which has no waiting batches | 25 / 75 | 880 / 1,280 |
+| With them | 27 / 268 | 1,148 / 1,557 |
+
+With pauses of 5 and 15 ms, on a crowded machine, the lookups' slowest 1% was 255 and 143 on 0.6.0, and 550 and 274 with the batches. Those are single runs, and leave room for a smaller cost.
+Three runs at 25,000 on a calm host had no lookup over 33 ms.
+
+## The choice
+
+`node/src/projection_driver/budget/` decides, with no clock or thread. [The manual](../docs/operations.md#background-work) has its rules.
+
+| Option | Verdict |
+|---|---|
+| The system's idle priority | Rejected. It once made lookups wait 0.9 s, since a starved thread may hold a lock. Work rests between steps instead, and clients' threads never take the budget's lock |
+| Stop merging for the whole of a burst | Rejected. Each second adds a run. Searching 29 runs' filters was 2.5% of a writers' thread, so by extrapolation 128 cost as much as merging does |
+| Let new entries wait 10 to 40 s under any long load | Built first, and measured below. It stayed 22 s behind, where runs have been merged and cost more to read |
+| **New entries yield to a burst's first ten seconds only** | Chosen |
+| **A backlog of up to 40 s is cut into the usual windows,** with no least rest between slices | Chosen. Peers then share their slices, however far behind each is |
+
+| At 85,000, in turn; at most 0.2 cores stolen | Writes | Lookups | Comparing: cores | Seconds behind at the end |
+|---|---|---|--:|--:|
+| Before | 15.3 / 1,541, 12.9 / 928, 11.8 / 555 | 5.7 / 1,241, 5.3 / 587, 4.9 / 360 | 1.4 | 65, 8, 50 |
+| The budget, as first built | 12.1 / 811, 12.4 / 782, 10.6 / 274 | 5.1 / 414, 5.1 / 558, 4.7 / 170 | 1.2 to 1.3 | 22, 22, 24 |
+
+Every run missed the limits, and the ranges overlap. **So the budget bounds the backlog, and is not shown to raise the number.** A steady load must do all of its merging and comparing in any case.
