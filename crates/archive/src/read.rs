@@ -269,14 +269,19 @@ impl<O: Objects + Sync> Archive<O> {
         }
     }
 
-    /// Shows that a checkpoint which `keys` signed vouches for the entry at `position`. It reads only
-    /// the parts around that, and is no part of the checking in order.
-    pub fn check_signed(&self, position: Position, keys: &PublicKeys) -> Result<(), ArchiveError> {
+    /// The part that holds `position`, once a checkpoint that `keys` signed has vouched for its entries.
+    /// It reads only the parts around that, and is no part of the checking in order.
+    pub fn seek_signed(
+        &self,
+        position: Position,
+        keys: &PublicKeys,
+    ) -> Result<Arc<Part>, ArchiveError> {
         let audited = std::mem::take(&mut *self.audited.lock());
         let check = || {
             self.skip_to(position.previous(), keys)?;
             self.check_to(position)?;
-            self.holding(position)?.header.check_signature(keys)
+            let part = self.holding(position)?;
+            part.header.check_signature(keys).map(|()| part)
         };
         let outcome = check();
         *self.audited.lock() = audited;

@@ -3,7 +3,7 @@
 //! A round reads every part, from the first. One that goes a few at a time is paced to take
 //! [`ROUND`], and the archive itself notes how far it has got, so any writer can go on with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -74,7 +74,7 @@ pub struct Checked {
     pub mended: Vec<(String, Damage)>,
     /// The parts that still have entries from below the cut that the archive rests on. A write that
     /// arrives late can bring one back.
-    pub full_parts: Vec<String>,
+    pub full_parts: BTreeSet<String>,
 }
 
 /// Which parts a step reads, besides the newest that have been touched.
@@ -245,7 +245,7 @@ impl<'a, O: Objects, L: Log> Scrub<'a, O, L> {
         let span = after..part.header.after.position;
         self.base.check(span, part.hollow_to, &mut self.checked).await?;
         if part.has_destroyed_entries(self.base.reach()) {
-            self.checked.full_parts.push(part.file.name.clone());
+            self.checked.full_parts.insert(part.file.name.clone());
         }
         if part.file.is_decayed {
             self.writer.replace(&part.file.name, &part.file.bytes).await?;

@@ -59,7 +59,8 @@ impl Upkeep {
         let extent = if !is_behind && now < self.paid_at { Extent::Glance } else { Extent::Share };
         let mut scrub = Scrub::new(writer, extent);
         scrub.on_loss = on_loss;
-        scrub.checked = Checked { read_bytes: 0, full_parts: Vec::new(), ..self.checked.clone() };
+        scrub.checked =
+            Checked { read_bytes: 0, full_parts: Default::default(), ..self.checked.clone() };
         let outcome = scrub.step(now, Position::UNCOMMITTED).await;
         self.checked = scrub.checked;
         if outcome.is_ok() && scrub.extent != Extent::Glance {

@@ -60,6 +60,18 @@ pub enum BackupError {
     )]
     KeyUnknown(PathBuf),
 
+    #[error(
+        "the snapshot of position {0} and the archived entries are from different sides of a \
+         destruction of expired records"
+    )]
+    OtherBase(Position),
+
+    #[error(
+        "its entries up to position {0} were destroyed, so the new cluster would have to read their \
+         hashes from it with the old keys; leave out --new-keys"
+    )]
+    NewKeysAfterCut(Position),
+
     #[error("a cluster may have at most {0} archives")]
     ManyArchives(usize),
 

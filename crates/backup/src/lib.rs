@@ -5,6 +5,7 @@
 
 mod archiving;
 mod back_up;
+mod base;
 mod copy;
 mod error;
 mod keys;

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use daybook_archive::{ArchiveError, KeyId, Keyring, Log, blocking};
 use daybook_cluster::{Config, Home, KeyFile, Membership, Peer};
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::protocol::{Answer, Claim, Query, Stretch};
-use daybook_format::{ClusterId, Hash, Header, Kind, Position};
+use daybook_format::{ClusterId, ClusterVersion, Hash, Header, Kind, Position};
 use daybook_node::{Control, ControlError, Survey};
-use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Name, PublicKeys};
+use daybook_proof::{EntriesError, Evidence, Heard, Inquiry, Kept, Name, PublicKeys};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -35,6 +37,8 @@ pub struct LiveLog {
     replicas: Mutex<VecDeque<Replica>>,
     is_current: Mutex<bool>,
     has_reads: Mutex<bool>,
+    /// The latest that a replica knew of, at the last commit point.
+    cut: Mutex<Option<LoggedCut>>,
     /// As the cluster last named them. `None` if it could not say.
     key_ids: Mutex<Option<Vec<KeyId>>>,
     allows_retired_key: bool,
@@ -70,6 +74,12 @@ impl Replica {
         let answer = work(&mut control).await?;
         self.control = Some(control);
         Ok(answer)
+    }
+
+    /// Asks only on a connection that is open, and whose other end knows the question.
+    async fn cut(&mut self, operator: &Membership) -> Option<LoggedCut> {
+        self.control.as_ref().filter(|it| it.cluster_version() >= ClusterVersion::EIGHTH)?;
+        if let Answer::Cut(cut) = self.ask(operator, Query::Cut).await.ok()? { cut } else { None }
     }
 
     /// At least what it had committed when this was called. `reported` may be a little older.
@@ -114,6 +124,7 @@ impl LiveLog {
             replicas: Mutex::new(operator.roster().logs().map(replica).collect()),
             is_current: Mutex::new(false),
             has_reads: Mutex::new(false),
+            cut: Mutex::new(None),
             key_ids: Mutex::new(Some(Vec::new())),
             allows_retired_key: false,
             retired_key: Mutex::new(None),
@@ -335,8 +346,21 @@ impl Log for LiveLog {
     async fn entries(&self, after: Position, last: Position) -> Result<Stretch, EntriesError> {
         let answer = self.ask_in_turn(&format!("the entries after position {after}"), |replica| {
             let asking = replica.ask(&self.operator, Query::Entries { after, last });
-            let answer = self.runtime.block_on(asking)?;
-            Ok(if let Answer::Entries(stretch) = answer { Some(stretch) } else { None })
+            Ok(Kept::in_answer(self.runtime.block_on(asking)?))
+        });
+        answer.map_err(unreadable)?.into_entries()
+    }
+
+    fn cut(&self) -> Option<LoggedCut> {
+        *self.cut.lock()
+    }
+
+    async fn base_piece(&self, &cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        let wanted = format!("piece {number} of the base at position {}", cut.position());
+        let answer = self.ask_in_turn(&wanted, |replica| {
+            let answer =
+                self.runtime.block_on(replica.ask(&self.operator, Query::Base { cut, number }))?;
+            Ok(if let Answer::Base(piece) = answer { Some(piece.into()) } else { None })
         });
         answer.map_err(unreadable)
     }
@@ -385,6 +409,10 @@ impl Source for LiveLog {
                 continue;
             }
             if commit > Position::ORIGIN && ((is_current && has_reads) || is_last_try) {
+                let asking = join_all(replicas.iter_mut().map(|it| it.cut(&self.operator)));
+                let cuts = self.runtime.block_on(asking).into_iter().flatten();
+                // A backup that rests on a cut must have the entry that made it.
+                *self.cut.lock() = cuts.filter(|it| it.entry <= commit).max_by_key(|it| it.entry);
                 return Ok(commit);
             }
             if is_last_try {

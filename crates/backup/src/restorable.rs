@@ -39,6 +39,11 @@ pub(crate) fn restorable(
         Err(Some(error)) => return Err(error),
         outcome => outcome.is_ok(),
     };
+    let is_base_read = match archive.cut()? {
+        Some(logged) => archive.check_base(&logged.cut, || began.elapsed() < limit)?,
+        None => true,
+    };
+    let is_all_read = is_all_read && is_base_read;
     let is_ours = archive.read(upto, upto)?.after == blocking(log.entries(upto, upto))?.after;
     is_ours.then_some(Restorable { upto, is_all_read }).ok_or(ArchiveError::OtherHistory(upto))
 }

@@ -3,6 +3,9 @@
 //! The backup is read once. One log and one store are made from it, on many threads, and then copied.
 //! The store starts from a snapshot if there is one, and takes only the later entries.
 //! The log may then start at a floor, and leave the earlier entries unread in the archive.
+//!
+//! An archive that has been cut lacks the first entries. The store then starts from the base, unless
+//! a snapshot was made from that, and the log always starts at a floor.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -13,14 +16,15 @@ use daybook_archive::{Archive, ArchiveError, Damage, Part, Place};
 use daybook_cluster::{Ancestor, Config, Home, KeyFile, Layout, Peer, Settings};
 use daybook_disk::{Disk, RealDisk};
 use daybook_format::protocol::Stretch;
-use daybook_format::{ClusterId, Header, Position, Time, Timestamp, Tip};
+use daybook_format::protocol::cut::LoggedCut;
+use daybook_format::{ClusterId, Header, Position, Time, Timestamp, Tip, Write};
 use daybook_log::{Genesis, LogBuilder, Sizes};
 use daybook_node::HeldHome;
 use daybook_proof::PublicKeys;
 use daybook_store::{Loader, Options};
 
 use crate::live::checkpoint_keys;
-use crate::{BackupError, copy, operators_keys, secrets, snapshot};
+use crate::{BackupError, base, copy, operators_keys, secrets, snapshot};
 
 /// A backup, the keys that go with it and a position in it.
 pub struct Restore {
@@ -29,6 +33,8 @@ pub struct Restore {
     old: Config,
     keys: PublicKeys,
     position: Position,
+    /// The one that the archive rests on.
+    cut: Option<LoggedCut>,
     has_first_password: bool,
     /// Whether the new cluster gets none of the old one's secrets.
     has_new_keys: bool,
@@ -53,6 +59,8 @@ pub struct Restored {
     pub snapshot: Option<Position>,
     /// The entries up to here were left in the archive.
     pub floor: Position,
+    /// The entries up to here had been destroyed.
+    pub cut: Position,
     /// Why newer ones were not used.
     pub doubts: Vec<String>,
 }
@@ -89,6 +97,10 @@ impl Restore {
             }
         };
         archive.check_unopened(Position::ORIGIN.next(), Some(&keys))?;
+        let cut = base::cut_for(&archive, position, &keys)?;
+        if cut.is_some() && has_new_keys {
+            return Err(BackupError::NewKeysAfterCut(LoggedCut::reach(cut)));
+        }
         let first = archive.load(Position::ORIGIN)?;
         let has_first_password = has_new_keys
             || !old.former_checkpoint_keys.is_empty()
@@ -99,6 +111,7 @@ impl Restore {
             old,
             keys,
             position,
+            cut,
             has_first_password,
             has_new_keys,
             replays: false,
@@ -157,14 +170,17 @@ impl Restore {
             let store: Arc<dyn Disk> =
                 Arc::new(store.map_err(ArchiveError::failed("open", stores[0].display()))?);
             if !self.replays {
-                start =
-                    snapshot::install_newest(&self.archive, self.position, &store, &mut doubts)?;
+                let span = (LoggedCut::reach(self.cut), self.position);
+                start = snapshot::install_newest(&self.archive, span, &store, &mut doubts)?;
+            }
+            if let (None, Some(LoggedCut { cut, .. })) = (start, self.cut) {
+                base::install(&self.archive, &cut, store.clone())?;
             }
             (floor, tip) = {
                 let mut builder = LogBuilder::new(log, Sizes::default())?;
                 let stored = (store.clone(), start);
                 let made = self.make(&mut builder, genesis.cluster, stored, &namings, progress)?;
-                let body = &self.genesis_body(store, &held.home)?;
+                let body = &self.genesis_body(store, &held.home, genesis.cluster)?;
                 builder.finish(Genesis { body, ..genesis })?;
                 made
             };
@@ -180,20 +196,30 @@ impl Restore {
             doubts.extend(namings.check(start.map(|it| it.named)).err().map(|it| it.to_string()));
         }
         let snapshot = start.map(|it| it.named.tip.position);
-        Ok(Restored { config, from, tip, decayed: self.archive.decayed(), snapshot, floor, doubts })
+        let (decayed, cut) = (self.archive.decayed(), LoggedCut::reach(self.cut));
+        Ok(Restored { config, from, tip, decayed, snapshot, floor, cut, doubts })
     }
 
     /// `store` has every old entry, and `home` the new cluster's keys.
-    fn genesis_body(&self, store: Arc<dyn Disk>, home: &Home) -> Result<Vec<u8>, BackupError> {
+    fn genesis_body(
+        &self,
+        store: Arc<dyn Disk>,
+        home: &Home,
+        cluster: ClusterId,
+    ) -> Result<Vec<u8>, BackupError> {
         let (from, last) = (self.archive.cluster(), self.position);
         let reason = format!("restored from cluster {from} at position {last}");
         if self.has_new_keys {
             return secrets::genesis_with_new(store, home, &format!("{reason}, with new keys"));
         }
         if !self.old.former_checkpoint_keys.is_empty() {
-            secrets::check_last(store, &self.old_home)?;
+            secrets::check_last(store.clone(), &self.old_home)?;
         }
-        Ok(daybook_catalog::genesis_after(last, &reason, &[]))
+        let repeated =
+            self.cut.map(|it| base::writes_of_genesis(&it.cut, cluster, store)).transpose()?;
+        let writes =
+            repeated.iter().flatten().map(|(op, key, value)| Write { op: *op, key, value });
+        Ok(daybook_catalog::genesis_after(last, &reason, &Vec::from_iter(writes)))
     }
 
     /// Makes one replica's log, but for its genesis, and one projection's store, which has `start` already. Returns the
@@ -206,18 +232,25 @@ impl Restore {
         namings: &Namings,
         mut progress: impl FnMut(Position),
     ) -> Result<(Position, Tip), BackupError> {
-        let loaded = start.map_or(Position::ORIGIN, |it| it.named.tip.position);
+        let loaded = start.map_or(LoggedCut::reach(self.cut), |it| it.named.tip.position);
         let loader = Loader::new(store, Options::default())?;
         let (mut tip, started) = (Tip::ORIGIN, Instant::now());
-        if self.leaves_log
-            && let Some(part) = self.archive.skip_to(loaded, &self.keys)?
-        {
-            tip = part.header.after;
+        let unread = if self.leaves_log { loaded } else { LoggedCut::reach(self.cut) };
+        let skipped = self.archive.skip_to(unread, &self.keys)?;
+        let first = skipped.as_ref().map_or(Position::ORIGIN, |part| part.header.after.position);
+        if let Some((floor, header)) = self.floor_after(skipped.as_deref())? {
+            tip = floor;
             // Every log replica has this key, even one that joins later.
             let holders = self.old_home.secret(Peer::Operator, KeyFile::Checkpoint)?.public_key();
-            let note =
-                Watch::note_of_heir(cluster, tip.position, self.archive.settings_for(holders.0)?);
-            builder.start_at(cluster, (tip, &header_at(&part, tip.position)), note)?;
+            let entry = self.position.next();
+            let cut = self.cut.map(|LoggedCut { cut, .. }| LoggedCut { cluster, cut, entry });
+            let note = Watch::note_of_heir(
+                cluster,
+                tip.position,
+                self.archive.settings_for(holders.0)?,
+                cut,
+            );
+            builder.start_at(cluster, (tip, &header), note)?;
         }
         let floor = tip.position;
         let prepare = |parts: &[Arc<Part>]| {
@@ -229,7 +262,7 @@ impl Restore {
             }
             let wanted =
                 |after| Vec::from_iter(parts.iter().flat_map(|part| self.wanted_of(part, after)));
-            let (stretches, new) = (wanted(Position::ORIGIN), wanted(loaded));
+            let (stretches, new) = (wanted(floor), wanted(loaded));
             new.iter().for_each(|stretch| namings.note(stretch));
             // They keep their compressed form for the builder.
             stretches.iter().for_each(|stretch| _ = stretch.entries.packed());
@@ -237,7 +270,7 @@ impl Restore {
             loader.merge(Time::default() + started.elapsed())?;
             Ok::<_, BackupError>((stretches, run))
         };
-        self.archive.for_each(floor, self.position, prepare, |(stretches, run)| {
+        self.archive.for_each(first, self.position, prepare, |(stretches, run)| {
             for stretch in stretches {
                 builder.append_checked(&stretch)?;
                 tip = stretch.after;
@@ -250,6 +283,23 @@ impl Restore {
             builder.date_genesis(time);
         }
         Ok((floor, tip))
+    }
+
+    /// Where the new log starts, and the header of the entry there: at the end of the last part that
+    /// is left unread, or at the cut if that is later. `None` if it starts at the origin.
+    fn floor_after(&self, unread: Option<&Part>) -> Result<Option<(Tip, Header)>, BackupError> {
+        let later = unread.filter(|part| part.header.after.position > LoggedCut::reach(self.cut));
+        if let Some(part) = later {
+            return Ok(Some((part.header.after, header_at(part, part.header.after.position))));
+        }
+        let Some(LoggedCut { cut, .. }) = self.cut else { return Ok(None) };
+        let next = self.archive.seek_signed(cut.position().next(), &self.keys)?;
+        if next.contradicts(cut.tip) {
+            return Err(ArchiveError::OtherHistory(cut.position()).into());
+        }
+        // The header there is gone. The next one's term serves, since every replica gets this floor.
+        let time = self.archive.base_index(&cut)?.time;
+        Ok(Some((cut.tip, Header { time, ..header_at(&next, cut.position().next()) })))
     }
 
     /// When the state that is restored stopped being true, if the backup can say. With that time

@@ -4,6 +4,7 @@ use daybook_archive::snapshot::{Named, Namings};
 use daybook_archive::{Archive, ArchiveError, Damage, Header, Keyring, Place};
 use daybook_evidence::LogCopy;
 use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::{Cut, LoggedCut};
 use daybook_format::{ClusterId, Position, Tip};
 use daybook_proof::{Entries, EntriesError, PublicKeys};
 
@@ -45,7 +46,11 @@ impl Saved {
 
     /// Reads and checks whatever has not been yet.
     pub fn check(&self) -> Result<(), ArchiveError> {
-        self.archive.check_to(self.last()).and_then(|()| self.check_rest())
+        self.archive.check_to(self.last())?;
+        if let Some(LoggedCut { cut, .. }) = self.archive.cut()? {
+            self.archive.check_base(&cut, || true)?;
+        }
+        self.check_rest()
     }
 
     /// Reads the snapshot that a restore would start from, if there is one. Do that before reading
@@ -81,6 +86,14 @@ impl Entries for Saved {
             return Err(unreadable(ArchiveError::Outside { requested, last: self.last() }));
         }
         self.archive.read(after, last).inspect(|it| self.namings.note(it))
+    }
+
+    fn cut(&self) -> Result<Option<LoggedCut>, EntriesError> {
+        Entries::cut(&self.archive)
+    }
+
+    fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {
+        Entries::base_piece(&self.archive, cut, number)
     }
 }
 

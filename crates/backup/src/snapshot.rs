@@ -17,11 +17,11 @@ const READERS: usize = 16;
 /// The cluster keeps two. Others are on their way out, and may share a damaged file with those.
 const TRIES: usize = 3;
 
-/// Fills an empty folder from the newest snapshot that is named by `last`, and is whole. Why any
-/// other was passed over goes in `doubts`. With `None`, the folder holds an empty store, or none.
+/// Fills an empty folder from the newest snapshot that is named by `last`, is whole, and was made from the
+/// base at `cut`. Why any other was passed over goes in `doubts`. With `None`, the folder holds an empty store, or none.
 pub fn install_newest(
     archive: &Archive,
-    last: Position,
+    (cut, last): (Position, Position),
     disk: &Arc<dyn Disk>,
     doubts: &mut Vec<String>,
 ) -> Result<Option<Found>, BackupError> {
@@ -29,7 +29,7 @@ pub fn install_newest(
     for found in found.into_iter().flatten().take(TRIES) {
         match found
             .map_err(Into::into)
-            .and_then(|it| install(archive, &it.named, disk).map(|()| it))
+            .and_then(|it| install(archive, (&it.named, cut), disk).map(|()| it))
         {
             Ok(found) => return Ok(Some(found)),
             Err(error) => doubts.push(error.to_string()),
@@ -41,12 +41,19 @@ pub fn install_newest(
     Ok(None)
 }
 
-fn install(archive: &Archive, named: &Named, disk: &Arc<dyn Disk>) -> Result<(), BackupError> {
+fn install(
+    archive: &Archive,
+    (named, cut): (&Named, Position),
+    disk: &Arc<dyn Disk>,
+) -> Result<(), BackupError> {
     let manifest = archive.manifest(named)?;
     let options = Options { chunk_bytes: manifest.piece_bytes as usize, ..Options::default() };
     let importer = Store::open(disk.clone(), options)?.import(&manifest.layout)?;
     let unfit = || Damage::Unreadable.of(named.file_name());
     (importer.tip() == named.tip).then_some(()).ok_or_else(unfit)?;
+    if importer.cut() != cut {
+        return Err(BackupError::OtherBase(named.tip.position));
+    }
     let files: BTreeMap<_, _> = manifest.files.iter().map(|file| (&file.name, file)).collect();
     share_out(importer.missing(usize::MAX), |chunk| {
         let file = files.get(&chunk.file.to_string()).filter(|file| chunk.offset < file.bytes);

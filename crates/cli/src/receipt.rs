@@ -242,7 +242,12 @@ fn verify(args: &Verify) -> anyhow::Result<()> {
         let replayed = args.scratch.with(|scratch| receipt.reproduce(&*log, scratch))?;
         let Reproduced { horizon: proved, today: found } = replayed.with_context(failed)?;
         today = Some(found);
-        if proved != receipt.horizon {
+        if proved > receipt.horizon {
+            say!(
+                "note        history up to position {proved} has since been destroyed. The answer \
+                 is the same without it"
+            );
+        } else if proved != receipt.horizon {
             say!(
                 "note        its horizon is not proved, since a restore may have cut that off. \
                  The answer is the same under {proved}, which is"

@@ -108,7 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let replayed = if is_local { layout.projections.len() } else { 1 };
     let held = if is_local { held } else { held.with_bundles() };
     let home = &held.home;
-    let Restored { config, from, tip, decayed, snapshot, floor, doubts } = restore
+    let Restored { config, from, tip, decayed, snapshot, floor, cut, doubts } = restore
         .run(&held, (&layout, replayed), settings, |position| {
             if position < goal {
                 say!("restored up to position {position} of {goal}");
@@ -121,8 +121,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     doubts.iter().for_each(|doubt| remark!("warning: a snapshot could not be used: {doubt}"));
     if let Some(position) = snapshot {
         say!("started from the snapshot of position {position}");
+    } else if cut > Position::ORIGIN {
+        say!("started from the base of position {cut}");
     }
-    if floor > Position::ORIGIN {
+    if floor > Position::ORIGIN && floor == cut {
+        remark!(
+            "warning: the entries up to position {cut} were destroyed, and their hashes stay in {}. The new cluster needs it for as long as `daybook status` says",
+            args.from.display()
+        );
+    } else if floor > Position::ORIGIN {
         remark!(
             "warning: the entries up to position {floor} stay in {}, unchecked. The new cluster needs it for as long as `daybook status` says",
             args.from.display()

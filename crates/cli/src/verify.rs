@@ -12,6 +12,7 @@ use daybook_disk::{Disk, RealDisk};
 use daybook_evidence::verify::{Against, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder};
 use daybook_format::Position;
+use daybook_format::protocol::cut::LoggedCut;
 use daybook_proof::{Checkpoint, Entries, PublicKeys, TreeFiles};
 
 use crate::common::say;
@@ -132,10 +133,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 )
             };
             let newest = snapshot.and_then(|it| backup.check_is_newest(it).map(|()| it));
+            let cut = backup.cut()?.map(|it| it.cut.position());
+            cut.inspect(|at| {
+                say!("base of position {at}: its pieces are those that the log names")
+            });
             match newest.with_context(in_snapshot)?.map(|it| it.tip.position) {
                 Some(at) => {
                     say!("snapshot of position {at}: its files are those that the log names")
                 }
+                None if cut.is_some() => say!("no snapshot: a restore starts from the base"),
                 None => say!("no snapshot: a restore replays every entry"),
             }
             match keys {
@@ -283,6 +289,9 @@ fn report_log(log: &dyn LogCopy, against: Against<'_>) -> anyhow::Result<()> {
     for (witness, upto) in witnesses.into_iter().filter(|(_, upto)| *upto != Position::ORIGIN) {
         say!("  matches {witness} up to position {upto}");
     }
+    if let Some(LoggedCut { cut, entry, .. }) = found.cut {
+        say!("not checked: entries 2 to {} were destroyed by entry {entry}", cut.position());
+    }
     if found.compared < found.other_committed {
         say!(
             "not checked: positions {} to {}, which only the other copy has committed; this one \
@@ -312,6 +321,9 @@ fn report_rows(
         found.files
     );
     say!("  chain hash  {}", found.tip.hash);
+    if found.cut > Position::ORIGIN {
+        say!("  made from the base of position {}", found.cut);
+    }
     match log {
         Some(log) => {
             let versions = scratch.with(|scratch| rows.compare(log, scratch))??;

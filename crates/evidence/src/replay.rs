@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::Disk;
+use daybook_format::protocol::cut::{BaseIndex, Cut, LoggedCut};
 use daybook_format::{Hash, Position, Time, Tip};
 use daybook_proof::{EntriesError, Frontier, Walk};
 use daybook_store::{Options, Progress, Store, StoreError, View};
@@ -28,6 +29,12 @@ pub enum ReplayError {
     )]
     FalseBlock(Position),
 
+    #[error(
+        "entries 2 to {cut} were destroyed by entry {entry}, so the state at position {wanted} \
+         cannot be replayed"
+    )]
+    Destroyed { wanted: Position, cut: Position, entry: Position },
+
     #[error(transparent)]
     Log(#[from] EntriesError),
 
@@ -46,7 +53,7 @@ impl ReplayError {
     }
 }
 
-/// The state after entries `1..=position`.
+/// The state after entries `1..=position`. If the log has a cut, its base stands for those up to there.
 pub struct Replay {
     pub view: View,
     /// The state at a later position, if one was asked for, or else the same.
@@ -76,7 +83,7 @@ impl Replay {
         Self::with(Options::default(), log, positions, scratch)
     }
 
-    /// The same as if no horizon had ever been set, in place of an earlier replay on `scratch`.
+    /// The same as if no horizon beyond the cut had ever been set, in place of an earlier replay on `scratch`.
     pub(crate) fn again_with_all_history(
         log: &dyn LogCopy,
         positions: [Position; 2],
@@ -102,7 +109,23 @@ impl Replay {
         }
         let store = Store::open(scratch, options)?;
         let (mut walk, mut tree) = (Walk::new(log, Tip::ORIGIN), Frontier::default());
-        let (mut now, mut audit) = (Time::default(), BlockAudit::default());
+        if let Some(LoggedCut { cut, entry, .. }) = log.cut()? {
+            if position < cut.position() {
+                return Err(ReplayError::Destroyed {
+                    wanted: position,
+                    cut: cut.position(),
+                    entry,
+                });
+            }
+            while walk.next_kept(cut.position())?.is_some() {
+                walk.leaves().iter().for_each(|&leaf| tree.push(leaf, |_, _| {}));
+            }
+            if walk.tip() != cut.tip {
+                return Err(EntriesError::Unjoined(cut.position()).into());
+            }
+            load_base(log, &cut, &store)?;
+        }
+        let (mut now, mut audit) = (Time::default(), BlockAudit::after(&store.view().latest())?);
         let mut go_to = |position| -> Result<Self, ReplayError> {
             while let Some(stretch) = walk.next(position)? {
                 store.apply(&stretch.entries, stretch.after)?;
@@ -120,4 +143,16 @@ impl Replay {
         let first = go_to(position)?;
         Ok(Self { later: go_to(later)?.view, ..first })
     }
+}
+
+fn load_base(log: &dyn LogCopy, cut: &Cut, store: &Store) -> Result<(), ReplayError> {
+    let index = BaseIndex::open(cut, &log.base_piece(cut, BaseIndex::NUMBER)?);
+    let mut loader = store.load_base(index.map_err(|_| EntriesError::no_base(cut))?)?;
+    for number in loader.wanted() {
+        match loader.take(&log.base_piece(cut, number)?) {
+            Err(StoreError::BadTransfer { .. }) => return Err(EntriesError::no_base(cut).into()),
+            taken => taken?,
+        }
+    }
+    Ok(loader.install()?)
 }

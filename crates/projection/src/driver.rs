@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use daybook_fetch::Block;
 use daybook_format::parts::Part;
+use daybook_format::protocol::cut::LoggedCut;
 use daybook_format::protocol::{Answer, FromLog, Stretch};
 use daybook_format::{LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
@@ -122,7 +123,8 @@ impl Projection {
         if store.is_under_repair() {
             desk.lock().begin_repair();
         }
-        let shared = Shared { config, host, store, desk, gauges: Mutex::new(gauges) };
+        let (gauges, missed_cut) = (Mutex::new(gauges), Mutex::default());
+        let shared = Shared { config, host, store, desk, gauges, missed_cut };
         Self(Arc::new(Parts { peers, feed, catch_up, backlog, shared }))
     }
 
@@ -307,7 +309,11 @@ impl Projection {
             FromLog::Silences(silences) => {
                 shared.desk.lock().roll_call().heard_of_silences(now, &silences)
             }
-            FromLog::Witness(_) | FromLog::Cut(_) => {}
+            FromLog::Witness(_) => {}
+            FromLog::Cut(LoggedCut { cut, .. }) => {
+                let mut missed = shared.missed_cut.lock();
+                *missed = missed.filter(|it| it.position() > cut.position()).or(Some(cut));
+            }
             FromLog::Polled { ask, standing } => {
                 shared.desk.lock().polled(now, ask, from, standing)
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daybook_format::protocol::cut::Cut;
 use daybook_format::{LogId, Position};
 use daybook_lock::Mutex;
 use daybook_store::Store;
@@ -16,6 +17,8 @@ pub(crate) struct Shared {
     pub store: Store,
     pub desk: Mutex<Desk>,
     pub gauges: Mutex<Gauges>,
+    /// The latest cut that a log replica has said this projection is short of.
+    pub missed_cut: Mutex<Option<Cut>>,
 }
 
 /// Copies of what `status` reports from behind the locks that are held for long.

@@ -136,6 +136,11 @@ impl System<'_> {
             {
                 Ok(stretch)
             }
+            Answer::Leaves(_) => {
+                let message = format!("entry {} has been destroyed", after.next());
+                Err(SqlError::new(SqlState::BEFORE_HORIZON, message)
+                    .with_hint("Add WHERE position > daybook.horizon()."))
+            }
             _ => Err(mismatch(after)),
         }
     }

@@ -44,7 +44,9 @@ impl<O: Objects + Sync> Archive<O> {
         };
         let mut entries = stretch.entries.entries().flat_map(|it| it.and_then(Entry::decode));
         let logged = entries.next().and_then(|it| LoggedCut::written_by(&it));
-        (logged == Some(claim)).then_some(()).ok_or_else(unlogged)
+        (logged == Some(claim) && claim.cluster == self.cluster())
+            .then_some(())
+            .ok_or_else(unlogged)
     }
 
     pub fn base_index(&self, cut: &Cut) -> Result<BaseIndex, ArchiveError> {

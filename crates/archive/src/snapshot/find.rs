@@ -42,6 +42,8 @@ pub struct Namings {
     /// Only the place's name tells which of the log's archives it is. `None` if it has no piece of
     /// that series, as a plain backup or a copy has not.
     series: Option<Series>,
+    /// No snapshot from before the archive's cut is of any use.
+    cut: Position,
     /// With a position by which the log said so.
     newest: Mutex<(Position, Option<Named>)>,
 }
@@ -54,7 +56,9 @@ impl Namings {
             !blocking(place.list(&prefix, &prefix, 1)).is_ok_and(|it| it.is_empty())
         };
         let series = place.full_name().ok().map(|name| Register::new(cluster, &name).series);
-        Self { cluster, series: series.filter(may_have_pieces), newest: Mutex::default() }
+        let series = series.filter(may_have_pieces);
+        let cut = LoggedCut::reach(series.and_then(|_| archive.cut().ok()?));
+        Self { cluster, series, cut, newest: Mutex::default() }
     }
 
     /// They may come in any order.
@@ -71,7 +75,7 @@ impl Namings {
     /// Checks that none is newer than the first that was found. Note every entry after that one first.
     pub fn check(&self, found: Option<Named>) -> Result<(), ArchiveError> {
         let is_newer = |it: &Named| found.is_none_or(|found| found.tip.position < it.tip.position);
-        let lost = self.newest.lock().1.filter(is_newer);
+        let lost = self.newest.lock().1.filter(is_newer).filter(|it| it.tip.position >= self.cut);
         lost.map_or(Ok(()), |it| Err(Damage::Missing.of(it.file_name())))
     }
 }

@@ -42,9 +42,15 @@ impl Watch {
         watch
     }
 
-    /// The note for a restored cluster's first floor, which is at `floor`.
-    pub fn note_of_heir(cluster: ClusterId, floor: Position, parent: Settings) -> Bytes {
-        Self { cluster, searched: floor, settings: None, parent: Some(parent), cut: None }.note()
+    /// The note for a restored cluster's first floor, which is at `floor`. `cut` is the one that its
+    /// genesis repeats.
+    pub fn note_of_heir(
+        cluster: ClusterId,
+        floor: Position,
+        parent: Settings,
+        cut: Option<LoggedCut>,
+    ) -> Bytes {
+        Self { cluster, searched: floor, settings: None, parent: Some(parent), cut }.note()
     }
 
     /// How much log replicas keep, if they are to trim.
@@ -93,10 +99,8 @@ impl Watch {
         let may_write = |key| memchr::memmem::find(stretch.entries.bytes(), key).is_some();
         let entries = || stretch.entries.entries().flatten().flat_map(Entry::decode);
         if may_write(Cut::KEY) {
-            // A restored cluster's first note is ahead of the cuts among the entries before its genesis.
-            let cuts =
-                self.cut.into_iter().chain(entries().filter_map(|it| LoggedCut::written_by(&it)));
-            self.cut = cuts.max_by_key(|it| it.entry);
+            let cuts = entries().filter_map(|it| LoggedCut::written_by(&it));
+            self.cut = cuts.filter(|it| it.cluster == self.cluster).last().or(self.cut);
         }
         if may_write(Settings::KEY) {
             let writes = entries().flat_map(|entry| entry.body.writes());

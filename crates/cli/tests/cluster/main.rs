@@ -7,6 +7,7 @@ mod caches;
 mod commands;
 mod cosigning;
 mod crashes;
+mod cuts;
 mod evidence;
 mod files;
 mod first_release;

@@ -1,9 +1,13 @@
 //! Asking the log whether this store is right about one disputed item.
 
+mod base;
+
+use daybook_format::protocol::cut::base_leaves_out;
 use daybook_format::{Entry, KeyRange, Op, Position, Tip, reads};
 use daybook_proof::{Entries, EntriesError, Walk};
 use daybook_store::{Reader, Result, Stamp, StoreError, Version, View};
 
+use self::base::{BaseSearch, unreadable};
 use super::slice::Place;
 
 /// What is said to be at the disputed place.
@@ -17,10 +21,12 @@ enum Claim {
 pub enum Verdict {
     Right,
     Wrong(Position),
+    /// A cut has destroyed what would decide it.
+    Moot,
 }
 
 /// Above the horizon one entry decides. At or below it the question is which version was the
-/// key's last, so every entry from there to the horizon is read.
+/// key's last, so every entry from there to the horizon is read. A cut's base stands for those that are gone.
 #[derive(Debug)]
 pub struct Trial {
     place: Place,
@@ -29,6 +35,9 @@ pub struct Trial {
     /// By the entries up to `read`.
     logs: Claim,
     read: Option<Tip>,
+    /// The cut whose base this store was made from.
+    own_cut: Position,
+    search: Option<BaseSearch>,
 }
 
 impl Trial {
@@ -37,7 +46,10 @@ impl Trial {
         let floor = view.reads_floor();
         let ours = match &place {
             Place::Stamp(position) => Claim::Stamp(snapshot.stamp(*position)?),
-            Place::Version { key, position } if reads::has_left(key, *position, floor) => {
+            Place::Version { key, position }
+                if reads::has_left(key, *position, floor)
+                    || base_leaves_out(key, *position, view.cut()) =>
+            {
                 return Err(StoreError::ReadsLeft { floor });
             }
             Place::Version { key, position } => {
@@ -53,15 +65,67 @@ impl Trial {
             Claim::Stamp(_) => Claim::Stamp(Stamp::default()),
             Claim::Version(_) => Claim::Version(None),
         };
-        Ok(Self { place, horizon, ours, logs, read: None })
+        Ok(Self { place, horizon, ours, logs, read: None, own_cut: view.cut(), search: None })
     }
 
     pub fn position(&self) -> Position {
         self.place.position()
     }
 
-    /// Reads one more stretch. After an error it may be called again.
+    /// Reads one more stretch, or piece of a base. After an error it may be called again.
     pub fn step(&mut self, log: &dyn Entries) -> Result<Option<Verdict>, EntriesError> {
+        let destroyed = match self.search.take() {
+            Some(search) => return self.go_on_searching(log, search),
+            // The entry may still be there, and have a label that this store rightly lacks.
+            None if self.is_of_stamp_in_own_base() => self.own_cut,
+            None => match self.read_entries(log) {
+                Err(EntriesError::Destroyed(leaves)) => leaves.after.position,
+                outcome => return outcome,
+            },
+        };
+        self.search = Some(BaseSearch::begin(log, &self.place, destroyed)?);
+        Ok(None)
+    }
+
+    fn is_of_stamp_in_own_base(&self) -> bool {
+        matches!(self.place, Place::Stamp(it) if Position::ORIGIN < it && it <= self.own_cut)
+    }
+
+    fn go_on_searching(
+        &mut self,
+        log: &dyn Entries,
+        mut search: BaseSearch,
+    ) -> Result<Option<Verdict>, EntriesError> {
+        if !search.step(log)? {
+            self.search = Some(search);
+            return Ok(None);
+        }
+        let BaseSearch { cut, lookup } = search;
+        let Place::Version { key, position } = &self.place else {
+            let mut kept = lookup.stamp().map_err(unreadable)?;
+            let is_bare = kept.actor.is_empty() && kept.reason.is_empty();
+            if let Claim::Stamp(ours) = &self.ours
+                && is_bare
+                && self.own_cut < cut.position()
+            {
+                kept = Stamp { time: kept.time, ..ours.clone() };
+            }
+            self.logs = Claim::Stamp(kept);
+            return Ok(Some(self.verdict()));
+        };
+        if self.horizon < cut.position() || base_leaves_out(key, *position, cut.position()) {
+            return Ok(Some(Verdict::Moot));
+        }
+        self.logs = Claim::Version(lookup.version().filter(|it| it.position >= *position));
+        self.read = Some(cut.tip);
+        Ok(None)
+    }
+
+    fn verdict(&self) -> Verdict {
+        if self.ours == self.logs { Verdict::Right } else { Verdict::Wrong(self.position()) }
+    }
+
+    fn read_entries(&mut self, log: &dyn Entries) -> Result<Option<Verdict>, EntriesError> {
         let last = match &self.place {
             Place::Version { position, .. } => self.horizon.max(*position),
             Place::Stamp(position) => *position,
@@ -73,12 +137,10 @@ impl Trial {
         let stretch = walk.next(last)?.unwrap_or_default();
         for entry in stretch.entries.entries() {
             let entry = entry.and_then(Entry::decode);
-            self.take(&entry.map_err(|cause| EntriesError::Unreadable(cause.to_string()))?);
+            self.take(&entry.map_err(unreadable)?);
         }
         self.read = Some(walk.tip());
-        let verdict =
-            if self.ours == self.logs { Verdict::Right } else { Verdict::Wrong(self.position()) };
-        Ok((walk.tip().position >= last).then_some(verdict))
+        Ok((walk.tip().position >= last).then(|| self.verdict()))
     }
 
     fn take(&mut self, Entry { header, body }: &Entry<'_>) {

@@ -81,6 +81,12 @@ pub enum ReceiptError {
     )]
     NowRefused(SqlError),
 
+    #[error(
+        "it is unproven: its answer may depend on history up to position {0}, which has since been \
+         destroyed. Its signatures still hold"
+    )]
+    Destroyed(Position),
+
     #[error(transparent)]
     Replay(#[from] ReplayError),
 }

@@ -6,7 +6,7 @@ use daybook_catalog::{Catalog, CatalogCache};
 use daybook_disk::Disk;
 use daybook_format::{ClusterVersion, DecodeError, Entry, Header, Kind, Position, Timestamp, key};
 use daybook_proof::{Checkpoint, EntriesError, Walk};
-use daybook_query::{Context, Edition, ReadPoint, Viewer};
+use daybook_query::{Bound, Context, Edition, ReadPoint, Viewer};
 use daybook_store::{Reader, Snapshot, View};
 use daybook_value::SqlError;
 
@@ -19,7 +19,8 @@ use crate::{LogCopy, Replay, ReplayError};
 /// What a replay that bears a receipt out has also found.
 #[derive(Debug)]
 pub struct Reproduced {
-    /// The one that is proved. After a restore it may be below the receipt's, with the same answer.
+    /// The one that is proved. After a restore it may be below the receipt's, and after a cut above
+    /// it, with the same answer.
     pub horizon: Position,
     pub today: Today,
 }
@@ -33,8 +34,8 @@ pub enum Today {
 }
 
 impl Receipt {
-    /// Replays `log` up to the receipt's position, and runs the statement there. The log is never
-    /// trimmed, so this works however far the horizon has moved since.
+    /// Replays `log` up to the receipt's position, and runs the statement there. That works however
+    /// far the horizon has moved since, unless a cut has destroyed what the answer rests on.
     pub fn reproduce(
         &self,
         log: &dyn LogCopy,
@@ -56,7 +57,9 @@ impl Receipt {
         require(checkpoint.is_ok_and(|it| it.root == root), Refuted("checkpoint"))?;
         require(self.is_position_asked(log, &view)?, Refuted("position"))?;
 
-        let snapshot = view.with_horizon(self.horizon).map_err(|_| Refuted("horizon"))?.latest();
+        // A true receipt states the horizon of its day, which a later cut has usually passed.
+        let (cut, horizon) = (view.cut(), self.horizon.max(view.cut()));
+        let snapshot = view.with_horizon(horizon).map_err(|_| Refuted("horizon"))?.latest();
         let edition =
             if self.version == FIRST_VERSION { Edition::Replayed } else { Edition::Current };
         // No honest projection gives the earlier answers once it has applied the rise to version 6.
@@ -72,6 +75,12 @@ impl Receipt {
         {
             return Err(cause.into());
         }
+        if cut > Position::ORIGIN && bound.as_ref().is_some_and(|it| !it.virtual_tables.is_empty())
+        {
+            return Err(ReceiptError::Destroyed(cut));
+        }
+        let may_be_destroyed =
+            self.horizon < cut && bound.as_ref().is_none_or(|it| self.may_depend_on_horizon(it));
         // No earlier release has answered at a position of version 8.
         let is_corrected_question = !has_version(&later.latest(), ClusterVersion::EIGHTH)
             && bound.as_ref().is_some_and(may_be_corrected);
@@ -80,6 +89,9 @@ impl Receipt {
             () => (!has_version(&later.latest(), ClusterVersion::SEVENTH)).then_some("0.6.0"),
         };
         let explained = |cause| match (cause, corrected_in) {
+            (Refuted("answer") | Statement(_), _) if may_be_destroyed => {
+                ReceiptError::Destroyed(cut)
+            }
             (Refuted("answer"), _) if is_corrected_question => ReceiptError::Corrected,
             (Statement(error), _) if is_corrected_question => ReceiptError::NowRefused(error),
             (cause @ (Refuted("answer") | Statement(_)), Some(release)) => {
@@ -89,13 +101,11 @@ impl Receipt {
         };
         let (refusal, today) = match self.answer_again(log, (&snapshot, &later), &catalog, edition)
         {
-            Err(cause @ Statement(_)) if self.horizon != Position::ORIGIN => {
-                (Some(cause), Today::Same)
-            }
+            Err(cause @ Statement(_)) if horizon != Position::ORIGIN => (Some(cause), Today::Same),
             outcome => (None, outcome.map_err(explained)?),
         };
         // A horizon that cannot be proved does no harm if the answer does not depend on it.
-        if proved != self.horizon {
+        if proved != horizon {
             let earlier = view.with_horizon(proved).map_err(|_| Refuted("horizon"))?.latest();
             if self.answer_again(log, (&earlier, &later), &catalog, edition).is_err() {
                 return Err(self.unproven(proved));
@@ -113,6 +123,15 @@ impl Receipt {
                 .map_err(|_| explained(cause))?;
         }
         Ok(Reproduced { horizon: proved, today })
+    }
+
+    /// False only if its answer is the same under any horizon. A view or a policy may hide a use of one.
+    fn may_depend_on_horizon(&self, bound: &Bound) -> bool {
+        bound.reads_versions
+            || bound.earliest_position.is_some()
+            || !bound.views.is_empty()
+            || self.policies.is_some()
+            || self.statement.to_lowercase().contains("horizon")
     }
 
     fn today(&self, log: &dyn LogCopy, snapshot: &Snapshot, catalog: &Catalog) -> Today {
@@ -203,7 +222,8 @@ impl Receipt {
     /// The receipt's horizon, which the log must have had at the receipt's position or since. If a
     /// restore may have cut that move off, it is the horizon at the restore.
     fn proved_horizon(&self, log: &dyn LogCopy, view: &View) -> Result<Position, ReceiptError> {
-        let (claimed, mut reached, mut at_restore) = (self.horizon, view.horizon(), None);
+        let (claimed, mut reached, mut at_restore) =
+            (self.horizon.max(view.cut()), view.horizon(), None);
         let mut walk = Walk::new(log, view.tip());
         while reached < claimed {
             let stretch = walk.next(log.committed()).map_err(ReplayError::from)?;

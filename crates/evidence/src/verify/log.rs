@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use daybook_format::excuse::Excuse;
 use daybook_format::protocol::Stretch;
+use daybook_format::protocol::cut::{Leaves, LoggedCut};
 use daybook_format::{Entry, Hash, LogId, Position, Term, Timestamp, Tip};
-use daybook_proof::{Checkpoint, EntriesError, Frontier, TreeFiles, Walk};
+use daybook_proof::{Checkpoint, EntriesError, Frontier, Kept, TreeFiles, Walk};
 use daybook_value::{Context, Type, text};
 
 use super::stored_tree::StoredTree;
@@ -30,6 +31,8 @@ pub struct LogFindings {
     pub compared: Position,
     /// How far the other copy has committed. Beyond `compared`, this one lags or was cut.
     pub other_committed: Position,
+    /// The cut that it rests on. Of the entries up to there, it may have only the hashes.
+    pub cut: Option<LoggedCut>,
     pub excuses: Vec<RecordedExcuse>,
 }
 
@@ -52,6 +55,7 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     let compared = against.other.map(|other| other.committed().min(log.committed()));
     let mut pass = Pass {
         log,
+        cut: log.cut()?,
         tip: Tip::ORIGIN,
         latest: (Term::default(), Timestamp(i64::MIN)),
         edge: Frontier::default(),
@@ -65,7 +69,13 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     };
     pass.meet_checkpoints()?;
     while pass.tip.position < log.last() {
-        pass.take_stretch(&log.read(pass.tip.position, log.last())?)?;
+        match Kept::of(log.read(pass.tip.position, log.last()))? {
+            Kept::Entries(stretch) => pass.take_stretch(&stretch)?,
+            Kept::Leaves(leaves) => pass.take_leaves(&leaves)?,
+        }
+    }
+    if let Some(cut) = pass.cut.filter(|it| it.entry > log.last()) {
+        return Err(Fault::FalseCut(cut.entry));
     }
     log.check_files()?;
 
@@ -76,7 +86,7 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
     if stored_tree > last {
         return Err(Fault::Cut { last, size: stored_tree, witness: "its own tree" });
     }
-    let Pass { tip, checkpointed, compared, excuses, .. } = pass;
+    let Pass { tip, cut, checkpointed, compared, excuses, .. } = pass;
     let (root, committed) = (pass.edge.root(), log.committed());
     let other_committed = against.other.map(LogCopy::committed).unwrap_or_default();
     Ok(LogFindings {
@@ -87,12 +97,14 @@ pub fn check_log(log: &dyn LogCopy, against: Against<'_>) -> Result<LogFindings,
         checkpointed,
         compared,
         other_committed,
+        cut,
         excuses,
     })
 }
 
 struct Pass<'a> {
     log: &'a dyn LogCopy,
+    cut: Option<LoggedCut>,
     tip: Tip,
     latest: (Term, Timestamp),
     edge: Frontier,
@@ -122,9 +134,32 @@ impl Pass<'_> {
         Ok(())
     }
 
+    fn take_leaves(&mut self, leaves: &Leaves) -> Result<(), Fault> {
+        let (first, last) = (self.tip.position.next(), leaves.after.position);
+        if leaves.before != self.tip {
+            return Err(EntriesError::Unjoined(self.tip.position).into());
+        }
+        // No cut destroys the first entry.
+        let reach = LoggedCut::reach(self.cut.filter(|_| self.tip != Tip::ORIGIN));
+        if last > reach {
+            return Err(Fault::Uncovered(first.max(reach.next())));
+        }
+        if !leaves.is_chained() {
+            return Err(Fault::Unchained(Span { first, last: last.max(first) }));
+        }
+        leaves.hashes.iter().try_for_each(|&leaf| self.take_leaf(leaf))
+    }
+
     fn take(&mut self, position: Position, entry: &[u8]) -> Result<(), Fault> {
         let undecodable = |cause| Fault::Undecodable { position, cause };
-        let Entry { header, body } = Entry::decode(entry).map_err(undecodable)?;
+        let decoded = Entry::decode(entry).map_err(undecodable)?;
+        if self
+            .cut
+            .is_some_and(|it| it.entry == position && Some(it) != LoggedCut::written_by(&decoded))
+        {
+            return Err(Fault::FalseCut(position));
+        }
+        let Entry { header, body } = decoded;
         if header.position != position {
             return Err(Fault::Misplaced { position, found: header.position });
         }
@@ -136,8 +171,18 @@ impl Pass<'_> {
             let (excused, reason) = (excuse.excused().collect(), body.label.reason.into());
             self.excuses.push(RecordedExcuse { position, time, excused, reason });
         }
-        let leaf = Hash::leaf(entry);
-        (self.tip, self.latest) = (self.tip.extend_leaf(leaf), (header.term, header.time));
+        self.latest = (header.term, header.time);
+        self.take_leaf(Hash::leaf(entry))
+    }
+
+    fn take_leaf(&mut self, leaf: Hash) -> Result<(), Fault> {
+        self.tip = self.tip.extend_leaf(leaf);
+        if let Some(LoggedCut { cut, entry, .. }) = self.cut
+            && cut.position() == self.tip.position
+            && cut.tip != self.tip
+        {
+            return Err(Fault::FalseCut(entry));
+        }
         self.compare(leaf)?;
         self.grow_tree(leaf)?;
         self.meet_checkpoints()
@@ -148,7 +193,7 @@ impl Pass<'_> {
             return Ok(());
         };
         if self.other_leaves.is_empty() {
-            other.next(self.compared).map_err(Fault::OtherCopy)?;
+            other.next_kept(self.compared).map_err(Fault::OtherCopy)?;
             self.other_leaves.extend(other.leaves());
         }
         let is_same = self.other_leaves.pop_front() == Some(leaf);

@@ -66,6 +66,12 @@ pub enum Fault {
     )]
     Checkpoint(Span),
 
+    #[error("the entry at position {0} is gone, and no cut in the log has destroyed it")]
+    Uncovered(Position),
+
+    #[error("the entry at position {0} does not make the cut that this copy rests on")]
+    FalseCut(Position),
+
     #[error("the two copies of the log first differ at position {0}")]
     Forked(Position),
 

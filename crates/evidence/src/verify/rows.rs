@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use daybook_disk::Disk;
-use daybook_format::{KeyRange, Op, Position, Tip};
+use daybook_format::protocol::cut::LoggedCut;
+use daybook_format::{Entry, KeyRange, Op, Position, Tip};
+use daybook_proof::Walk;
 use daybook_store::{Options, Progress, Reader, Store, VersionRef, View};
 
 use super::Fault;
@@ -14,6 +16,8 @@ use crate::{LogCopy, Replay, ReplayError};
 pub struct RowFindings {
     pub tip: Tip,
     pub horizon: Position,
+    /// The cut whose base it was made from, or the origin.
+    pub cut: Position,
     pub files: u64,
 }
 
@@ -45,8 +49,12 @@ impl StoredRows {
         store.damage().map_or(Ok(()), Err)?;
         while store.scrub_step()? == Progress::Worked {}
         let view = store.view();
-        let findings =
-            RowFindings { tip: view.tip(), horizon: view.horizon(), files: store.stats().files };
+        let findings = RowFindings {
+            tip: view.tip(),
+            horizon: view.horizon(),
+            cut: view.cut(),
+            files: store.stats().files,
+        };
         Ok(Self { view, findings })
     }
 
@@ -57,6 +65,12 @@ impl StoredRows {
         if ours.tip() != truth.tip() {
             ReplayError::require_committed(log, position)?;
         }
+        // Claiming a cut would otherwise spare its old stamps the comparison.
+        if ours.cut() > truth.cut() && !makes_cut(log, truth, ours.cut())? {
+            return Err(Fault::Head { what: "cut", position });
+        }
+        let (ours, truth) =
+            (&ours.comparable_with(truth.cut())?, &truth.comparable_with(ours.cut())?);
         let differing = [
             (ours.tip() != truth.tip(), "chain hash"),
             (ours.horizon() != truth.horizon(), "retention horizon"),
@@ -76,6 +90,20 @@ impl StoredRows {
             (None, None) => false_block.map_or(Ok(versions), |cause| Err(cause.into())),
         }
     }
+}
+
+/// Whether an entry of the log makes a cut that reaches `least`. It may come after the replay's end.
+fn makes_cut(log: &dyn LogCopy, replayed: &View, least: Position) -> Result<bool, Fault> {
+    let (mut walk, mut reach) =
+        (Walk::new(log, replayed.tip()), LoggedCut::reach(replayed.logged_cut()?));
+    while reach < least {
+        let Some(stretch) = walk.next(log.committed())? else { return Ok(false) };
+        let entries = stretch.entries.entries().flat_map(|it| it.and_then(Entry::decode));
+        reach = entries
+            .map(|it| LoggedCut::reach(LoggedCut::written_by(&it)))
+            .fold(reach, Position::max);
+    }
+    Ok(true)
 }
 
 fn compare_versions(ours: &View, truth: &View, earliest: &mut Earliest) -> Result<u64, Fault> {

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod comparison;
+mod cuts;
 mod forge;
 mod logs;
 mod receipts;

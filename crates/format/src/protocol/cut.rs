@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Entry, Hash, Position, Timestamp, Tip, reads};
+use crate::{ClusterId, DecodeError, Entry, Hash, Position, Timestamp, Tip, reads};
 
 const VERSION: u8 = 1;
 
@@ -30,21 +30,25 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// The key that holds the latest cut. Its position only rises.
+    /// The key that holds the latest cut. Within one cluster, its position only rises.
     pub const KEY: &[u8] = b"\0\0\0\0cut";
 
     pub fn position(&self) -> Position {
         self.tip.position
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        encode(self)
+    /// The value of [`Cut::KEY`] by which this cluster makes the cut.
+    pub fn value(&self, cluster: ClusterId) -> Vec<u8> {
+        encode(&(cluster, self))
     }
 }
 
 /// A cut that the log has committed. Nothing else allows an entry to be missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedCut {
+    /// It binds no other. A cluster that is restored from a copy which still has every entry has no
+    /// base, and must keep them. Any other repeats the cut in its genesis.
+    pub cluster: ClusterId,
     pub cut: Cut,
     /// The entry that wrote it. Invariant: later than the cut.
     pub entry: Position,
@@ -53,9 +57,9 @@ pub struct LoggedCut {
 impl LoggedCut {
     /// From a version of [`Cut::KEY`].
     pub fn decode(entry: Position, value: &[u8]) -> Result<Self, DecodeError> {
-        let cut: Cut = decode(value, "cut")?;
+        let (cluster, cut): (_, Cut) = decode(value, "cut")?;
         let is_possible = Position::ORIGIN < cut.position() && cut.position() < entry;
-        is_possible.then_some(Self { cut, entry }).ok_or(DecodeError::Invalid("cut"))
+        is_possible.then_some(Self { cluster, cut, entry }).ok_or(DecodeError::Invalid("cut"))
     }
 
     /// The cut that this entry writes, if it writes one.

@@ -148,7 +148,7 @@ impl Log for Worker {
 
     /// A store that cannot be read knows of none. It then finds fault with hollow parts, and leaves them.
     fn cut(&self) -> Option<LoggedCut> {
-        self.around.projection.view().logged_cut().ok()?
+        self.around.projection.view().logged_cut().ok()?.filter(|it| it.cluster == self.cluster())
     }
 
     async fn base_piece(&self, cut: &Cut, number: u64) -> Result<Vec<u8>, EntriesError> {

@@ -1,5 +1,6 @@
 //! Dealings with other projections: rebuilding from one, and being a donor.
 
+mod base_load;
 mod donor;
 mod jam;
 mod rebuild;

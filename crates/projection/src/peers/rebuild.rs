@@ -5,6 +5,9 @@
 //! so that it is current when the last file arrives. A damaged projection first empties itself.
 //! So does one whose replay has filled the disk, and it then replays nothing until its copy has ended.
 //! One that caches copies no peer, and starts from a published state instead.
+//!
+//! Entries that a cut has destroyed cannot be replayed, so a replay from before it begins by loading
+//! the base. A peer that still has what the cut destroyed is copied only if the base cannot be had.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use daybook_lock::Mutex;
 use daybook_store::{Importer, Published, StoreError};
 
 use super::PeerStatus;
+use super::base_load::BaseLoad;
 use super::donor::PIN_LIFE;
 use super::jam::Jam;
 use super::transfer::Transfer;
@@ -35,6 +39,10 @@ const BYTES_PER_ENTRY: u64 = 400;
 const TRIALS_IN_A_COPY: u32 = 3;
 /// After a copy has proved slower than replaying, or too large, no other is tried for this long.
 const REPLAY_FOR: Duration = Duration::from_secs(30);
+/// After a load of the base has failed on this disk, the next waits this long.
+const LOAD_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A peer that was made from an earlier base is not asked again for this long.
+const OUTDATED_FOR: Duration = Duration::from_secs(10);
 
 pub(super) struct Rebuild {
     feed: Arc<Mutex<Feed>>,
@@ -54,6 +62,11 @@ pub(super) struct Rebuild {
     jam: Jam,
     /// When the room was last measured.
     measured: Time,
+    base_load: Option<BaseLoad>,
+    /// No load of the base begins before this.
+    load_at: Time,
+    /// The peers that were made from an earlier base, and when that was found.
+    outdated: BTreeMap<ProjectionId, Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +102,9 @@ impl Rebuild {
             swept,
             jam: Jam::default(),
             measured: now,
+            base_load: None,
+            load_at: now,
+            outdated: BTreeMap::new(),
         }
     }
 
@@ -116,6 +132,7 @@ impl Rebuild {
             self.measure_room(shared);
         }
         self.clear_jam(shared, effects)?;
+        self.load_base(shared, effects)?;
         self.finish_repair(shared, now)?;
         let is_serving = shared.desk.lock().serving(Position::ORIGIN).is_some();
         // Replaying has filled it. A copy would now only leave its clients' writes in doubt.
@@ -155,6 +172,48 @@ impl Rebuild {
             self.begin_transfer(shared, donor, Race::Trial(Duration::ZERO, backlog));
         }
         self.advance(shared, Ok(()), effects)
+    }
+
+    /// Goes on loading the base, for as long as the store is short of the cut and no copy has won.
+    fn load_base(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
+        let (now, applied) = (shared.host.now(), shared.store.view().tip().position);
+        let is_copying = matches!(self.transfer, Some((_, Race::Following(_) | Race::Alone)));
+        let may_load = !is_copying && !shared.store.is_caching() && now >= self.load_at;
+        let missed = shared.missed_cut.lock().filter(|cut| may_load && applied < cut.position());
+        let load = self.base_load.take().filter(|load| Some(load.cut) == missed);
+        let Some(cut) = missed else { return Ok(()) };
+        if !self.make_way(shared, effects)? {
+            return Ok(());
+        }
+        let mut load = load.unwrap_or_else(|| BaseLoad::new(cut, now));
+        let outcome = match load.advance(shared) {
+            Ok(None) => {
+                self.base_load = Some(load);
+                return Ok(());
+            }
+            Ok(Some(loader)) => replace_store(shared, &self.feed, effects, || {
+                let is_short = shared.store.view().tip().position < cut.position();
+                is_short.then(|| loader.install()).transpose().map(|it| it.is_some())
+            }),
+            Err(error) => Err(error),
+        };
+        if outcome.is_err() {
+            self.load_at = now + LOAD_AGAIN_AFTER;
+        }
+        // Its own rows are in the way, and no entry will ever follow them.
+        if matches!(outcome, Err(StoreError::DiskFull { .. })) && applied > Position::ORIGIN {
+            self.empty(shared, effects)?;
+        }
+        outcome
+    }
+
+    /// A copy must be made from the base of this cut, or of a later one.
+    fn least_cut(&self, shared: &Shared) -> Position {
+        if self.base_load.as_ref().is_some_and(|load| load.is_stalled(shared.host.now())) {
+            return Position::ORIGIN;
+        }
+        let missed = shared.missed_cut.lock().map(|cut| cut.position());
+        shared.store.view().cut().max(missed.unwrap_or_default())
     }
 
     /// Stops answering, and returns whether the store has been emptied.
@@ -257,6 +316,7 @@ impl Rebuild {
         let peers = shared.desk.lock().roll_call().members();
         effects.extend(peers.iter().map(|&to| Effect::ToPeer(to, PeerMessage::AskPeerStatus)));
         self.statuses.retain(|_, (heard, _)| now.since(*heard) < STATUS_LIFE);
+        self.outdated.retain(|_, found| now.since(*found) < OUTDATED_FOR);
         true
     }
 
@@ -291,6 +351,7 @@ impl Rebuild {
     ) -> Option<ProjectionId> {
         let helps = |status| helps(status) && !shared.store.is_caching();
         let donors = self.statuses.iter().filter(|(_, (_, status))| helps(status));
+        let donors = donors.filter(|(peer, _)| !self.outdated.contains_key(peer));
         // Peers that rebuild together start at different donors, and return to the same one.
         let order = |peer: &ProjectionId| {
             (self.failures.get(peer).copied(), peer.0.wrapping_sub(shared.config.id.0))
@@ -361,12 +422,22 @@ impl Rebuild {
         message: PeerMessage,
         effects: &mut Vec<Effect>,
     ) -> Result<(), StoreError> {
+        let least_cut =
+            matches!(message, PeerMessage::Manifest { .. }).then(|| self.least_cut(shared));
         let Some((transfer, _)) = self.transfer.as_mut().filter(|it| it.0.donor == from) else {
             return Ok(());
         };
         let taken = match message {
             PeerMessage::Manifest { copy, manifest } if copy == transfer.copy => {
-                transfer.manifest(shared, &manifest)
+                let (is_first, taken) =
+                    (transfer.cut().is_none(), transfer.manifest(shared, &manifest));
+                if is_first && transfer.cut().is_some() && transfer.cut() < least_cut {
+                    reached("donor-has-an-earlier-base");
+                    self.outdated.insert(from, shared.host.now());
+                    self.end_transfer(shared, true, effects);
+                    return shared.store.abandon_import();
+                }
+                taken
             }
             PeerMessage::Chunk(piece) => transfer.piece(shared.host.now(), piece),
             PeerMessage::Gone { copy } if copy == transfer.copy => {

@@ -81,6 +81,11 @@ impl Transfer {
         self.importer.as_deref().map(Importer::horizon)
     }
 
+    /// The cut whose base the donor's store was made from, once its manifest is here.
+    pub fn cut(&self) -> Option<Position> {
+        self.importer.as_deref().map(Importer::cut)
+    }
+
     pub fn is_stalled(&self, now: Time) -> bool {
         self.fetch.silence(now) >= STALL
     }

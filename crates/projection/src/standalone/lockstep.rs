@@ -5,14 +5,14 @@ use std::sync::Arc;
 use daybook_disk::SimDisk;
 use daybook_format::protocol::FromLog;
 use daybook_format::{ClusterId, LogId, Now, ProjectionId};
-use daybook_log::{self as log, ClientId, Genesis, LogError, Replica, Sizes};
+use daybook_log::{self as log, ArchivedLog, ClientId, Genesis, LogError, Replica, Sizes};
 use daybook_store::Progress;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{Effect, Input, PeerInput, Projection};
 
-const CLUSTER: ClusterId = ClusterId([1; 16]);
+const CLUSTER: ClusterId = Lockstep::CLUSTER;
 /// The most flush and merge steps that a store gets in a round.
 const STORE_STEPS: usize = 8;
 
@@ -65,31 +65,43 @@ pub struct Lockstep {
     pub starved: Option<ProjectionId>,
     /// All of the log's messages wait in the projections' inboxes.
     pub are_deaf: bool,
+    /// For the replicas that start from now on.
+    pub archives: Option<Arc<dyn ArchivedLog>>,
 }
 
 impl Lockstep {
+    pub const CLUSTER: ClusterId = ClusterId([1; 16]);
+
     /// Makes the replicas' disks. Nothing is started.
     pub fn new(replicas: usize, sizes: Sizes, body: &[u8]) -> Self {
-        let logs = (0..replicas).map(|_| {
-            let (disk, marker) = (SimDisk::new(0), SimDisk::new(0));
-            let genesis = Genesis { cluster: CLUSTER, replicas, body };
+        let disks = (0..replicas).map(|_| {
+            let (disk, genesis) = (SimDisk::new(0), Genesis { cluster: CLUSTER, replicas, body });
             log::create(Arc::new(disk.clone()), genesis, sizes).expect("a log is created");
-            LogNode { disk, marker, replica: None, inbox: Vec::new() }
+            disk
         });
+        Self::on_disks(disks, sizes)
+    }
+
+    /// The same with replicas' disks that already hold a log of [`Self::CLUSTER`].
+    pub fn on_disks(disks: impl IntoIterator<Item = SimDisk>, sizes: Sizes) -> Self {
+        let node =
+            |disk| LogNode { disk, marker: SimDisk::new(0), replica: None, inbox: Vec::new() };
+        let logs = disks.into_iter().map(node);
         Self {
             sizes,
             logs: logs.collect(),
             projections: Vec::new(),
             starved: None,
             are_deaf: false,
+            archives: None,
         }
     }
 
     /// Starts a replica on its disk, in place of any that runs there.
     pub fn start_log(&mut self, id: LogId, seed: u64, now: Now) {
         let config = log::Config::new(CLUSTER, id, self.logs.len(), 0, seed);
-        let (config, node) =
-            (log::Config { sizes: self.sizes, ..config }, &mut self.logs[id.index()]);
+        let config = log::Config { sizes: self.sizes, archives: self.archives.clone(), ..config };
+        let node = &mut self.logs[id.index()];
         let (disk, marker) = (Arc::new(node.disk.clone()), Arc::new(node.marker.clone()));
         node.inbox.clear();
         node.replica = Replica::open(config, disk, marker, now).ok();

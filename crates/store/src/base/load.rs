@@ -73,8 +73,8 @@ impl BaseLoader {
         })
     }
 
-    /// Takes the first piece that it wants. Other bytes are refused with [`StoreError::BadTransfer`].
-    /// After any error, drop it.
+    /// Takes the first piece that it wants. Other bytes are refused with [`StoreError::BadTransfer`],
+    /// which changes nothing. After any other error, drop it.
     pub fn take(&mut self, piece: &[u8]) -> Result<()> {
         let number = self.wanted().next().expect("a piece is wanted");
         let versions = piece::open(&self.index, number, piece).map_err(refusal)?;

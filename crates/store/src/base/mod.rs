@@ -28,7 +28,7 @@ impl View {
         self.head.cut
     }
 
-    /// The latest cut that the entries up to its tip have made.
+    /// The latest cut that the entries up to its tip have made. It may be an ancestor's.
     pub fn logged_cut(&self) -> Result<Option<LoggedCut>> {
         let found = self.latest().get(Cut::KEY)?;
         Ok(found.and_then(|it| LoggedCut::decode(it.position, &it.value).ok()))

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use daybook_format::protocol::cut::{BaseIndex, Cut};
-use daybook_format::{KeyRange, Op, Position};
+use daybook_format::{ClusterId, KeyRange, Op, Position};
 use daybook_store::{
     BaseLookup, BaseSizes, BaseWriter, Reader, Result, Stamp, StoreError, VettingError, View,
 };
@@ -57,7 +57,9 @@ fn go_on_to_a_cut(model: &mut Model) -> Position {
 }
 
 fn commit(model: &mut Model, base: &Base) {
-    model.append([(Cut::KEY.to_vec(), (Op::Update, base.index.cut().encode()))].into());
+    model.append(
+        [(Cut::KEY.to_vec(), (Op::Update, base.index.cut().value(ClusterId([1; 16]))))].into(),
+    );
     model.horizon_moves = 0.0;
     model.append_random(40);
 }

@@ -43,7 +43,12 @@ impl Ledger {
     /// The one that accounts for all that the view lacks.
     pub fn of(view: &View) -> Result<Self> {
         let ledger = Self::read(&view.with_blocks())?;
-        if ledger.listed < view.reads_floor() { Err(INVALID.into()) } else { Ok(ledger) }
+        // What a cut has destroyed needs no block.
+        if ledger.listed.max(view.cut()) < view.reads_floor() {
+            Err(INVALID.into())
+        } else {
+            Ok(ledger)
+        }
     }
 
     /// Takes newly listed batches. Returns the floor that keeps the rest within the window, if it
