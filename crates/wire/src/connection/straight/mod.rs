@@ -98,13 +98,13 @@ impl Connection {
     }
 
     async fn commit_straight(&mut self, input: &mut Input) -> Result<(), Detour> {
-        let checkpoint = self.session.checkpoint();
-        let mut passed = self.pass(input);
-        if let Err(Detour::Unfinished) = passed {
+        let mut found = Request::find(input, &self.session);
+        if let Err(Detour::Unfinished) = found {
             Box::pin(self.gather(input)).await;
-            passed = self.pass(input);
+            found = Request::find(input, &self.session);
         }
-        let committed = match passed {
+        let (request, checkpoint) = (found?, self.session.checkpoint());
+        let committed = match self.pass(request, input) {
             Ok(pass) => self.await_ruling(pass, input).await,
             Err(detour) => Err(detour),
         };
@@ -130,8 +130,8 @@ impl Connection {
     }
 
     /// Runs all of the request's statements, and waits for nothing.
-    fn pass(&mut self, input: &Input) -> Result<Pass, Detour> {
-        let Request { items, len_bytes } = Request::find(input, &self.session)?;
+    fn pass(&mut self, request: Request<'_>, input: &Input) -> Result<Pass, Detour> {
+        let Request { items, len_bytes } = request;
         self.attendee.begin_wait();
         let twin = is_shadowing().then(|| self.twin(items.iter().map(|item| item.name)));
         let (last, earlier) = items.split_last().expect("a request has a statement");
