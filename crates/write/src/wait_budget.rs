@@ -46,6 +46,8 @@ pub struct WaitBudget {
     before_output: AtomicU64,
     /// The longest limit among those.
     limit_before_output: AtomicU64,
+    /// See [`WaitBudget::keep_spent`].
+    kept_spent: AtomicU64,
 }
 
 /// What the next statement had left when the output of earlier ones began to wait.
@@ -64,7 +66,14 @@ impl WaitBudget {
         self.before_output.fetch_max(spent.as_micros() as u64, Relaxed);
         let ended = self.limit.swap(limit.as_micros() as u64, Relaxed);
         self.limit_before_output.fetch_max(ended, Relaxed);
-        self.set_left(limit);
+        self.set_left(limit.saturating_sub(Duration::from_micros(self.kept_spent.load(Relaxed))));
+    }
+
+    /// Call before a request's statements are run again from the first. What this one has waited is
+    /// taken from each of them, until their output begins.
+    pub fn keep_spent(&self) {
+        let spent = self.limit().saturating_sub(self.left());
+        self.kept_spent.store(spent.as_micros() as u64, Relaxed);
     }
 
     pub fn limit(&self) -> Duration {
@@ -93,7 +102,8 @@ impl WaitBudget {
         let spent = Duration::from_micros(self.before_output.swap(0, Relaxed));
         let limit = Duration::from_micros(self.limit_before_output.swap(0, Relaxed));
         let unused = self.limit().max(limit).saturating_sub(spent);
-        let next = NextStatement(self.left());
+        let kept = Duration::from_micros(self.kept_spent.swap(0, Relaxed));
+        let next = NextStatement(self.limit().min(self.left() + kept));
         self.lower_to(unused);
         next
     }
@@ -153,6 +163,20 @@ mod tests {
             waits.begin_output();
             assert_eq!(waits.left(), seconds(5), "the next output owes nothing");
         }
+    }
+
+    #[test]
+    fn a_request_that_runs_again_waits_no_longer_in_all() {
+        let seconds = Duration::from_secs;
+        let waits = WaitBudget::new(seconds(5));
+        waits.take(seconds(4));
+        waits.keep_spent();
+        (0..2).for_each(|_| waits.renew(seconds(5)));
+        assert_eq!(waits.left(), seconds(1));
+        waits.end_output(waits.begin_output());
+        assert_eq!(waits.left(), seconds(5), "the next request owes nothing");
+        waits.renew(seconds(5));
+        assert_eq!(waits.left(), seconds(5));
     }
 
     #[test]

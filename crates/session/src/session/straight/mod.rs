@@ -84,7 +84,8 @@ impl Session {
                 self.check_writable(false)?;
                 self.is_last_held = true;
                 let (work, order) = self.order(call, standing, None);
-                work.add_straight(order)
+                // A projection that caches may have waited in vain for a row.
+                work.add_straight(order).inspect_err(|_| self.caller().waits.keep_spent())
             }
         }
     }
