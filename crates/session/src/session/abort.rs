@@ -18,6 +18,7 @@ impl Session {
         if let Some(Handover::Doubt) = self.handover.take() {
             self.untold.note(Fate::InDoubt);
         }
+        error = self.abort_lookups(error).await;
         self.is_in_script = false;
         self.usage.note_error();
         let (mut refused, context) = (self.at_fault.take(), self.context());

@@ -35,6 +35,7 @@ impl Session {
             has_lost_savepoint,
             usage,
             at_fault,
+            lookups,
             released,
             is_last_held,
             scopes,
@@ -74,6 +75,7 @@ impl Session {
             && doom.is_none()
             && at_fault.is_none()
             && handover.is_none()
+            && lookups.is_empty()
             && released.is_empty()
             && cursors.is_empty()
             && scopes.are_settled()
