@@ -59,6 +59,27 @@ pub enum Message {
         place: Place,
         horizon: Position,
     },
+    /// `Ask`, for a slice of a pass, if either store was made from a cut's base.
+    AskAcross {
+        ask: u64,
+        slice: Slice,
+        digest: Hash,
+        cuts: Cuts,
+    },
+}
+
+/// The cuts that two stores were made from, as the asker believes. If they differ, a pass compares
+/// what [both still have](View::comparable_with). New entries are above both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts {
+    pub asker: Position,
+    pub asked: Position,
+}
+
+impl Cuts {
+    fn view_for(slice: &Slice, view: &View, other: Position) -> Result<View, StoreError> {
+        view.comparable_with(if slice.is_recent { view.cut() } else { other })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +87,8 @@ pub enum Reply {
     Same,
     Differs(Listing),
     Unable(String),
+    /// Its store was made from this cut, and not from the one that the asker believed.
+    OtherCut(Position),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +142,7 @@ struct Asked {
     peer: ProjectionId,
     slice: Slice,
     summary: Summary,
+    peers_cut: Position,
     due: Time,
 }
 
@@ -130,6 +154,8 @@ pub struct Comparer {
     pass: Option<Pass>,
     next_pass_at: Time,
     shunned_until: BTreeMap<ProjectionId, Time>,
+    /// What peers last said that their stores were made from. Any other is taken to be like this one.
+    cuts: BTreeMap<ProjectionId, Position>,
     turns: u64,
     asked: Option<Asked>,
     trial: Option<Trial>,
@@ -157,6 +183,7 @@ impl Comparer {
             pass: None,
             next_pass_at: Time::default(),
             shunned_until: BTreeMap::new(),
+            cuts: BTreeMap::new(),
             turns: 0,
             asked: None,
             trial: None,
@@ -256,11 +283,19 @@ impl Comparer {
             }
             return Ok(());
         };
-        let summary = self.summary(view, &slice).map_err(|error| error.to_string())?;
-        let ask = self.rng.random();
-        self.outbox
-            .push((peer, Message::Ask { ask, slice: slice.clone(), digest: summary.digest }));
-        self.asked = Some(Asked { ask, peer, slice, summary, due: around.now + self.patience });
+        let peers_cut = self.cuts.get(&peer).copied().unwrap_or(view.cut());
+        let summary =
+            Cuts::view_for(&slice, view, peers_cut).and_then(|it| self.summary(&it, &slice));
+        let summary = summary.map_err(|error| error.to_string())?;
+        let (ask, digest, cuts) =
+            (self.rng.random(), summary.digest, Cuts { asker: view.cut(), asked: peers_cut });
+        let message = match slice.is_recent || cuts == Cuts::default() {
+            true => Message::Ask { ask, slice: slice.clone(), digest },
+            false => Message::AskAcross { ask, slice: slice.clone(), digest, cuts },
+        };
+        self.outbox.push((peer, message));
+        let due = around.now + self.patience;
+        self.asked = Some(Asked { ask, peer, slice, summary, peers_cut, due });
         Ok(())
     }
 
@@ -306,7 +341,17 @@ impl Comparer {
         Ok(summary)
     }
 
-    fn reply(&mut self, view: &View, slice: &Slice, digest: Hash) -> Result<Reply, StoreError> {
+    fn reply(
+        &mut self,
+        view: &View,
+        slice: &Slice,
+        digest: Hash,
+        cuts: Cuts,
+    ) -> Result<Reply, StoreError> {
+        if !slice.is_recent && cuts.asked != view.cut() {
+            return Ok(Reply::OtherCut(view.cut()));
+        }
+        let view = &Cuts::view_for(slice, view, cuts.asker)?;
         if self.summary(view, slice)?.digest == digest {
             return Ok(Reply::Same);
         }
@@ -333,8 +378,13 @@ impl Comparer {
 
     pub fn hear(&mut self, around: &Surroundings<'_>, from: ProjectionId, message: Message) {
         match message {
-            Message::Ask { ask, slice, digest } => {
-                let reply = match around.view.map(|view| self.reply(view, &slice, digest)) {
+            Message::Ask { ask, slice, digest } => self.hear(
+                around,
+                from,
+                Message::AskAcross { ask, slice, digest, cuts: Cuts::default() },
+            ),
+            Message::AskAcross { ask, slice, digest, cuts } => {
+                let reply = match around.view.map(|view| self.reply(view, &slice, digest, cuts)) {
                     Some(reply) => reply.unwrap_or_else(|error| Reply::Unable(error.to_string())),
                     None => Reply::Unable("it is not serving".into()),
                 };
@@ -359,16 +409,19 @@ impl Comparer {
         asked: Asked,
         reply: Reply,
     ) -> Result<(), String> {
-        let Asked { peer, slice, summary, .. } = asked;
+        let Asked { peer, slice, summary, peers_cut, .. } = asked;
         match reply {
             Reply::Same => self.advance(around.now, &slice, summary),
+            Reply::OtherCut(cut) => _ = self.cuts.insert(peer, cut),
             Reply::Unable(reason) => {
                 self.shunned_until.insert(peer, around.now + SHUNNED_FOR);
                 return Err(format!("{peer} cannot compare: {reason}"));
             }
             Reply::Differs(theirs) => {
                 let view = around.view.ok_or("this projection is not serving")?;
-                let ours = self.listing(view, &slice).map_err(|error| error.to_string())?;
+                let ours = Cuts::view_for(&slice, view, peers_cut)
+                    .and_then(|it| self.listing(&it, &slice));
+                let ours = ours.map_err(|error| error.to_string())?;
                 let place =
                     first_difference(&ours, &theirs).ok_or("a slice read differently twice")?;
                 self.disputed = Some((place.position(), slice.is_recent));

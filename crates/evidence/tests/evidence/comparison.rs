@@ -1,17 +1,17 @@
 use std::time::Duration;
 
-use daybook_evidence::LogFolder;
 use daybook_evidence::compare::{Comparer, Finding, Message, Place, Surroundings};
 use daybook_format::{Position, ProjectionId, Time};
+use daybook_proof::Entries;
 use daybook_store::{Options, Store};
 
 use crate::blocks::with_blocks;
 use crate::forge::{History, at, row_forgeries, row_key, settle};
 
 /// Projections on one virtual clock. One that is found wrong stops serving.
-struct Peers {
+pub struct Peers {
     now: Time,
-    log: LogFolder,
+    log: Box<dyn Entries>,
     stores: Vec<Store>,
     comparers: Vec<Comparer>,
     is_connected: bool,
@@ -32,11 +32,14 @@ impl Peers {
             }
             store
         };
-        let stores: Vec<_> = held.iter().enumerate().map(store).collect();
+        Self::of(held.iter().enumerate().map(store).collect(), truth.log())
+    }
+
+    pub fn of(stores: Vec<Store>, log: impl Entries + 'static) -> Self {
         let comparers = (0..stores.len() as u64).map(Comparer::new).collect();
         Self {
             now: Time::default(),
-            log: truth.log(),
+            log: Box::new(log),
             stores,
             comparers,
             is_connected: true,
@@ -61,7 +64,7 @@ impl Peers {
             view: is_serving.then_some(&view),
             durable,
             peers: &peers,
-            log: &self.log,
+            log: &*self.log,
             may_pass: self.may_pass,
         };
         match heard {
@@ -75,7 +78,7 @@ impl Peers {
         }
     }
 
-    fn run(&mut self, seconds: u64) -> Vec<Finding> {
+    pub fn run(&mut self, seconds: u64) -> Vec<Finding> {
         for _ in 0..seconds * 4 {
             self.now = self.now + Duration::from_millis(250);
             (0..self.stores.len()).for_each(|me| self.act(me, None));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use daybook_disk::SimDisk;
+use daybook_evidence::compare::Finding;
 use daybook_evidence::verify::{Against, Fault, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder, Replay, ReplayError};
 use daybook_format::protocol::Stretch;
@@ -12,6 +13,7 @@ use daybook_proof::{Entries, EntriesError};
 use daybook_store::{BaseSizes, BaseWriter, Options, Reader, Store};
 
 use crate::blocks::with_blocks;
+use crate::comparison::Peers;
 use crate::forge::{Deed, History, at, row_forgeries};
 
 const CLUSTER: ClusterId = ClusterId([1; 16]);
@@ -180,6 +182,32 @@ fn stores_from_both_sides_of_a_cut_are_verified_against_logs_from_both() {
 }
 
 #[test]
+fn only_the_wrong_store_stops_whichever_side_of_the_cut_each_is_from() {
+    let (truth, base) = truth();
+    let old = |held: &History| held.store(&truth, 97, Options::default()).0;
+    let remade = |held: &History| Base::of(held, &truth, 250).store(held, &truth).0;
+    let agreed = Finding::Agreed { position: at(602) };
+    // The log may still have the entries.
+    for hollow_to in [at(250), Position::ORIGIN] {
+        let run = |stores: Vec<Store>| {
+            Peers::of(stores, Hollow { hollow_to, ..Hollow::new(&truth, &base) }).run(60)
+        };
+        assert_eq!(run(vec![old(&truth), remade(&truth)]), [agreed.clone(), agreed.clone()]);
+        for (forged, position) in row_forgeries(&truth) {
+            for wrong in [old(&forged), remade(&forged)] {
+                let findings = run(vec![old(&truth), wrong, remade(&truth)]);
+                let wrong = Finding::Wrong { position: at(position) };
+                assert_eq!(findings, [agreed.clone(), wrong, agreed.clone()]);
+            }
+        }
+        let findings =
+            run(vec![remade(&truth.edited(|it| it[232].actor = "doctor")), remade(&truth)]);
+        assert_eq!(findings[0], Finding::Wrong { position: at(233) });
+        assert!(!matches!(findings[1], Finding::Wrong { .. }));
+    }
+}
+
+#[test]
 fn a_base_has_no_record_of_a_read_and_the_later_blocks_are_still_audited() {
     let reads = with_blocks(150);
     let mut straddled = 0;
@@ -190,10 +218,12 @@ fn a_base_has_no_record_of_a_read_and_the_later_blocks_are_still_audited() {
         while let Some(row) = rows.next().unwrap() {
             assert!(!reads::may_leave(row.key) && !reads::is_of_block(row.key), "at {cut}");
         }
-        let (_, old_disk) = truth.store(&truth, 37, Options::tiny());
+        let (old, old_disk) = truth.store(&truth, 37, Options::tiny());
         for disk in [disk, old_disk] {
             StoredRows::open(disk).unwrap().compare(&log, scratch()).unwrap();
         }
+        let agreed = Finding::Agreed { position: at(truth.0.len() as u64) };
+        assert_eq!(Peers::of(vec![store, old], log).run(30), [agreed.clone(), agreed], "at {cut}");
 
         // A batch just after the cut is in no block, though one that spans the cut claims to list all.
         if reads.0[cut as usize].writes.iter().all(|it| reads::may_leave(&it.1)) && cut < 80 {
