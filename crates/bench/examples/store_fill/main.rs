@@ -161,6 +161,14 @@ impl Bench {
         Ok(())
     }
 
+    fn scrub(&self) -> Result<()> {
+        let cpu = thread_cpu();
+        while self.store.scrub_step()? == Progress::Worked {}
+        let each = micros_each(thread_cpu() - cpu, self.workload.versions);
+        println!("  first scrub: {each:.3} µs of CPU a version");
+        Ok(())
+    }
+
     fn measure_reads(&mut self) -> Result<()> {
         let restart = Instant::now();
         measure::evict(&self.arguments.folder)?;
@@ -258,6 +266,7 @@ fn main() -> Result<()> {
     let mut bench = Bench { arguments, store, workload, started: Instant::now() };
     for millions in bench.arguments.millions.clone() {
         bench.fill(millions * 1_000_000)?;
+        bench.scrub()?;
         bench.measure_reads()?;
     }
     bench.clean_up()

@@ -3,6 +3,7 @@
 //! It reaches each block by its number, so it relies on none of what it checks.
 
 use daybook_format::{KeyHash, Position};
+use daybook_memory::prefetch;
 
 use super::filter::{Filter, LINES_PER_PAGE, Probe, STEM_BYTES};
 use super::index::{DeadFrom, Fence};
@@ -12,6 +13,8 @@ use crate::Result;
 
 pub struct TableAudit {
     filter: Filter,
+    /// What the block in hand needs the filter to have. Its lines load while the block is read.
+    hashes: Vec<KeyHash>,
     marks: Marks,
     next_block: u32,
     /// The last version so far, and whether its block said that its key goes on.
@@ -34,8 +37,8 @@ impl TableAudit {
         let pages = (meta.filter_lines as usize).div_ceil(LINES_PER_PAGE);
         table.require(pages > 0 && root.filter_checksums.len() == pages, "filter")?;
         let filter = table.read_filter()?;
-        let (marks, last) = Default::default();
-        Ok(Self { filter, marks, next_block: 0, last, key_continues: false })
+        let (hashes, marks, last) = Default::default();
+        Ok(Self { filter, hashes, marks, next_block: 0, last, key_continues: false })
     }
 
     /// Checks about `bytes` more, and returns whether it is done. `next` follows `table` in its run.
@@ -94,7 +97,7 @@ impl TableAudit {
         let group = place.number / blocks_in_group(meta.blocks_per_page);
         loop {
             if reader.key != self.last.key {
-                table.require(self.is_in_filter(&reader.key), "filter")?;
+                self.note_key(&reader.key);
                 self.last.key.clone_from(&reader.key);
                 dead_from = dead_from.max(key_dead_from);
             }
@@ -107,17 +110,21 @@ impl TableAudit {
                 break;
             }
         }
+        let is_in_filter = |hash| self.filter.line(hash).may_have(&Probe::new(hash));
+        table.require(self.hashes.drain(..).all(is_in_filter), "filter")?;
         self.key_continues = reader.key_continues;
         let least = if self.key_continues { DeadFrom::NEVER } else { dead_from.max(key_dead_from) };
         table.require(place.page.dead_from(place.entry) >= least, "marks of deleted keys")
     }
 
-    fn is_in_filter(&self, key: &[u8]) -> bool {
-        let has = |bytes| {
+    /// Call it before `key` becomes the last.
+    fn note_key(&mut self, key: &[u8]) {
+        let is_new = |stem: &&[u8]| self.filter.has_stems && !self.last.key.starts_with(stem);
+        for bytes in key.get(..STEM_BYTES).filter(is_new).into_iter().chain([key]) {
             let hash = KeyHash::of(bytes);
-            self.filter.line(hash).may_have(&Probe::new(hash))
-        };
-        has(key) && (!self.filter.has_stems || key.get(..STEM_BYTES).is_none_or(has))
+            prefetch(self.filter.line(hash));
+            self.hashes.push(hash);
+        }
     }
 }
 
