@@ -58,3 +58,26 @@ Three runs at 25,000 on a calm host had no lookup over 33 ms.
 | The budget, as first built | 12.1 / 811, 12.4 / 782, 10.6 / 274 | 5.1 / 414, 5.1 / 558, 4.7 / 170 | 1.2 to 1.3 | 22, 22, 24 |
 
 Every run missed the limits, and the ranges overlap. **So the budget bounds the backlog, and is not shown to raise the number.** A steady load must do all of its merging and comparing in any case.
+The last change, which ends the new entries' yielding after ten seconds, has been tested on the model and on a small cluster, and not timed.
+
+## Making the work itself cheaper
+
+`store_fill --millions 21 --rate 170000` runs one store with the main job's entries. These figures are CPU time on a crowded machine.
+
+| For each entry | µs | Where it goes |
+|---|--:|---|
+| Flushing | 1.38 | A third codes words, an eighth waits for memory, and a ninth sorts |
+| Merging | 0.75 | No function has over 11% |
+| Applying, without the chain | 0.49 | Mostly adding versions to the tail |
+| Comparing, from the runs above | 1.2 | In a small cluster's profile, decoding values was 17% and SHA-256 13% |
+
+**Kept: a scrub checks a filter a block at a time.** Half of a scrub was waiting for one line of a filter after another. It now loads the lines while it reads the block, and checks a stem once.
+A first scrub took 0.187, 0.230 and 0.253 µs a version before, and 0.115, 0.133 and 0.133 after, side by side.
+
+| Not built | Why |
+|---|---|
+| Skip a merge's search for a better dictionary | I had guessed a quarter of merging, from a profile of small merges. In large ones it is about 5% |
+| Hash two entries at once | SHA-256 is about a quarter of applying, which is 1.1 of 32 cores. By that estimate it saves under 1%, for hand-written instructions under the chain |
+| A quicker digest for the comparison | It would save about 0.2 cores, and a forger could then make changed rows match |
+
+Serving takes 12.7 cores at 85,000 on 10 million prescriptions, and these four together take 4.7. None of them has a single large cost left.

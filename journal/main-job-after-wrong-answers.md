@@ -18,4 +18,4 @@ No request failed. Each minute checked about 619,000 answers, and none was wrong
 
 No run met the limits, on either build. The median write rose with the stolen cores, in exact order over all six runs. So these runs neither show nor rule out a small change in speed.
 
-**A lead.** In the second run, the slowest lookups took 3 s while writes took at most 234 ms. It lost the most cores, but the new batches of reads are also on that path. It was not traced.
+**A lead.** In the second run, the slowest lookups took 3 s while writes took at most 234 ms. It lost the most cores, but the new batches of reads are also on that path. It was [traced later](background-budget.md#lookups-of-three-seconds) to lookups that queue on their connection.
