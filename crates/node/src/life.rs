@@ -81,6 +81,7 @@ async fn live(options: &Options, membership: Arc<Membership>) -> Result<(), Node
                 &network,
                 events,
             )?;
+            crate::sites::keep_placed(projection.projection.clone(), membership.watch_roster());
             let engine = projection.engine.clone();
             // A crash may have come between applying a version and labelling the folder.
             if let Ok(version) = engine.cluster_version() {

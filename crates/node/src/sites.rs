@@ -1,10 +1,13 @@
 //! What the roster's sites mean to the cores, and to an operator.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_cluster::{Peer, Roster, Site};
 use daybook_log::{Ranks, Timing};
+use daybook_projection::{Placement, Projection};
 use serde::Serialize;
+use tokio::sync::watch;
 
 use crate::Survey;
 use crate::advice::{Advice, list};
@@ -16,6 +19,21 @@ fn sites_of_logs(roster: &Roster) -> impl Iterator<Item = Option<&Site>> {
 
 pub(crate) fn ranks(roster: &Roster) -> Ranks {
     Ranks::new(sites_of_logs(roster), &Vec::from_iter(&roster.sites.preferred))
+}
+
+/// Tells the projection where it stands, now and after each change of the roster.
+pub(crate) fn keep_placed(projection: Projection, mut rosters: watch::Receiver<Arc<Roster>>) {
+    let place = move |roster: &Roster| {
+        let labels = roster.projections().map(|id| (id, roster.sites.of(Peer::Projection(id))));
+        let (logs, labels) = (Vec::from_iter(sites_of_logs(roster)), Vec::from_iter(labels));
+        projection.place(Placement::new(projection.config().id, &logs, &labels));
+    };
+    place(&rosters.borrow_and_update());
+    tokio::spawn(async move {
+        while rosters.changed().await.is_ok() {
+            place(&Arc::clone(&rosters.borrow_and_update()));
+        }
+    });
 }
 
 /// A node's report, with the site that a roster gives it. One that is down has a site too.

@@ -20,6 +20,7 @@ mod feed;
 mod message;
 mod packed;
 mod peers;
+mod placement;
 mod shared;
 mod source;
 #[cfg(feature = "standalone")]
@@ -35,4 +36,5 @@ pub use driver::{Input, Projection};
 pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
 pub use message::{Effect, PeerMessage, PeerStatus, Strain, Wanted};
 pub use peers::PeerInput;
+pub use placement::Placement;
 pub use status::{LackOfRoom, ProposalTimes, RebuildProgress, State, Status};

@@ -2,14 +2,16 @@
 //!
 //! It moves only to a replica that has just shown that it holds the newest known commit point.
 //! So a dead replica never costs a pause, and in a partition the choice stays where it is.
+//! Of those that show it at about the same time, it takes the best by its [`Placement`].
 
 use std::time::Duration;
 
-use daybook_format::probe::reached;
+use daybook_format::probe::{planted, reached};
 use daybook_format::{LogId, Position, Time};
 
 use crate::driver::ONE_ENTRY_BYTES;
-use crate::{Config, FeedFrom};
+use crate::placement::Demerit;
+use crate::{Config, FeedFrom, Placement, TICK};
 
 /// A source that is silent or behind for this long is replaced. The limit doubles with each
 /// move that brings nothing, because a very large entry looks like silence.
@@ -37,11 +39,16 @@ const RESTLESS: Duration = Duration::from_secs(3);
 const LONGEST_STAY: Duration = Duration::from_secs(24);
 /// A large entry that comes more slowly than this may come sooner from another source.
 const FAIR_BYTES_PER_MICROSECOND: u64 = 8;
+/// How long an answer to a probe waits for a better one. If it would take the feed out of its site,
+/// the others are first probed once more.
+const BID_WAIT: Duration = TICK;
+const FAR_BID_WAIT: Duration = PROBE_EVERY.saturating_add(BID_WAIT);
 
 pub(crate) struct Source {
     logs: u8,
-    /// Spreads the projections over the replicas.
-    offset: usize,
+    placement: Placement,
+    /// The best answer since the source has been in trouble, and when the first came.
+    bid: Option<(Demerit, LogId, Time)>,
     feed_from: FeedFrom,
     current: LogId,
     /// The last time at which it was both heard and not behind. `None` once disconnected.
@@ -94,11 +101,13 @@ enum Race {
 
 impl Source {
     pub fn new(config: &Config, now: Time) -> Self {
+        let placement = Placement::without_sites(config.id, config.logs, &config.peers);
         Self {
             logs: config.logs,
-            offset: config.id.index(),
+            bid: None,
             feed_from: config.feed_from,
-            current: LogId((config.id.index() % usize::from(config.logs)) as u8),
+            current: placement.home(None),
+            placement,
             healthy_at: Some(now),
             owed: Position::ORIGIN,
             commit: Position::ORIGIN,
@@ -129,10 +138,21 @@ impl Source {
     }
 
     pub fn preferred(&self) -> LogId {
-        let followers = (0..self.logs).map(LogId).filter(|&log| Some(log) != self.leader);
-        let follower = followers.cycle().nth(self.offset);
         let leader = self.leader.filter(|_| self.feed_from == FeedFrom::Leader);
-        leader.or(follower).unwrap_or(self.current)
+        leader.unwrap_or_else(|| self.placement.home(self.leader))
+    }
+
+    /// With no feed running, it goes home at once. Otherwise it does so once that replica answers.
+    pub fn place(&mut self, placement: Placement, is_fed: bool) {
+        if placement != self.placement {
+            self.current = if is_fed { self.current } else { placement.home(self.leader) };
+            (self.placement, self.bid, self.returned_at) = (placement, None, None);
+            (self.return_every, self.return_due) = (RETURN_EVERY, Time::default());
+        }
+    }
+
+    fn demerit(&self, log: LogId) -> Demerit {
+        self.placement.demerit(self.leader, log)
     }
 
     /// The source sent something usable, and has committed up to `commit`, while some replica
@@ -207,10 +227,13 @@ impl Source {
     /// is only slow is left for the leader once no follower answers, or none has done better twice.
     fn spares_leader(&self, now: Time) -> bool {
         let is_within = |at: Option<Time>, time| at.is_some_and(|at| now.since(at) < time);
-        let has_tried_all = self.stay > RESTLESS && now.since(self.stays_until) < RESTLESS;
         is_within(self.bytes_heard_at, PATIENCE)
             && is_within(self.healthy_at, self.patience + MAX_PATIENCE)
-            && !has_tried_all
+            && !self.has_tried_all(now)
+    }
+
+    fn has_tried_all(&self, now: Time) -> bool {
+        self.stay > RESTLESS && now.since(self.stays_until) < RESTLESS
     }
 
     pub fn made_progress(&mut self) {
@@ -322,7 +345,36 @@ impl Source {
         self.probe
     }
 
-    /// `log` answered the probe. Returns whether it is now the source.
+    /// `log` answered the probe. Returns whether to pass that on to [`Self::offered`] now.
+    /// If not, [`Self::due_bid`] may return it later.
+    pub fn weigh(&mut self, now: Time, log: LogId) -> bool {
+        if log == self.current || !self.is_troubled(now) {
+            return true;
+        }
+        let theirs = self.demerit(log);
+        let mut others = (0..self.logs).map(LogId).filter(|&it| it != self.current);
+        let is_best = others.all(|other| theirs <= self.demerit(other));
+        // Once the best have done no better, only the quickest is of use.
+        if is_best || self.has_tried_all(now) || planted("site-first-answer-wins") {
+            return true;
+        }
+        let (best, _, since) = *self.bid.get_or_insert((theirs, log, now));
+        if theirs < best {
+            self.bid = Some((theirs, log, since));
+        }
+        false
+    }
+
+    /// The replica whose answer has waited long enough for a better one.
+    pub fn due_bid(&mut self, now: Time) -> Option<LogId> {
+        let (best, log, since) = self.bid.take().filter(|_| self.is_troubled(now))?;
+        let leaves_site = best.is_far && !self.demerit(self.current).is_far;
+        let is_due = now.since(since) >= if leaves_site { FAR_BID_WAIT } else { BID_WAIT };
+        self.bid = (!is_due).then_some((best, log, since));
+        is_due.then_some(log)
+    }
+
+    /// `log` can feed this projection. Returns whether it is now the source.
     pub fn offered(&mut self, now: Time, log: LogId) -> bool {
         if self.is_troubled(now) || matches!(self.race, Race::WonBy(winner, _) if winner == log) {
             reached("source-replaced");
@@ -355,7 +407,7 @@ impl Source {
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
         (self.awaited, self.steady_since, self.score) = (None, None, 0);
-        (self.race, self.arriving_since) = (Race::NotBefore(now), None);
+        (self.race, self.arriving_since, self.bid) = (Race::NotBefore(now), None, None);
         true
     }
 }

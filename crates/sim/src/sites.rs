@@ -5,8 +5,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use daybook_format::LogId;
+use daybook_format::{LogId, ProjectionId, Time};
 use daybook_log::{Ranks, Timing};
+use daybook_projection::Placement;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -23,6 +24,8 @@ const SETTLING: Duration = Duration::from_secs(3);
 const GLANCE: Duration = Duration::from_millis(500);
 /// A replica's clock may be this much faster than the simulator's, and its news so much older.
 const SLACK: Duration = Duration::from_secs(1);
+const CROWD: u16 = 48;
+const MOST_FEEDS: usize = 18;
 
 #[derive(Clone, Copy, Debug)]
 enum Trouble {
@@ -46,7 +49,15 @@ impl Profile {
         sites.truncate(rng.random_range(1..=3));
         let calm = Self { site_round_trip: millis(rng, &[0, 2, 40]), ..Self::lone_fault(rng) };
         match rng.random_range(0..8) {
-            0..4 => Self { preferred_sites: Some(sites), ..Self::mixed(rng) },
+            0 => Self {
+                plot: Plot::Sites,
+                logs: 5,
+                projections: CROWD,
+                site_round_trip: Duration::ZERO,
+                preferred_sites: rng.random_bool(0.3).then(Vec::new),
+                ..calm
+            },
+            1..4 => Self { preferred_sites: Some(sites), ..Self::mixed(rng) },
             _ => Self {
                 plot: Plot::Sites,
                 projections: pick(rng, &[3, 4, 6]),
@@ -78,8 +89,21 @@ impl Profile {
 }
 
 impl World {
+    /// Tells a projection that has just started the members' sites, as its node would.
+    pub fn tell_placement(&mut self, node: Node) {
+        let Node::Projection(index) = node else { return };
+        let Some(projection) = self.projections[index].projection() else { return };
+        let label = |id: ProjectionId| (id, self.profile.label(Node::Projection(id.index())));
+        let members = Vec::from_iter(self.member_ids().into_iter().map(label));
+        let logs = Vec::from_iter(self.profile.labels_of_logs());
+        projection.place(Placement::new(projection.config().id, &logs, &members));
+    }
+
     pub fn suffer_faults_of_sites(&mut self) {
         use Trouble::*;
+        if self.profile.projections == CROWD {
+            return self.suffer_crowd();
+        }
         let wait = self.profile.preference_wait();
         // Otherwise the loss of a site would leave too few right clocks.
         self.logs.iter_mut().for_each(|log| log.machine.has_time_service = true);
@@ -210,5 +234,52 @@ impl World {
             assert!(self.now < end, "the lead did not go to the preferred site");
             self.glance();
         }
+        // A projection that has had to leave its source twice waits 8 s before it goes back.
+        let end = self.now + Duration::from_secs(8) + SETTLING;
+        while let Some((index, source)) = self.sources().find(|&(index, source)| {
+            Node::Log(source.index()).site() != Node::Projection(index).site()
+        }) {
+            assert!(self.now < end, "proj{} is still fed by {source}, of another site", index + 1);
+            self.glance();
+        }
+    }
+
+    fn sources(&self) -> std::vec::IntoIter<(usize, LogId)> {
+        let running = self.projections.iter().enumerate();
+        let sources =
+            running.filter_map(|(index, it)| Some((index, it.projection()?.status().source)));
+        Vec::from_iter(sources).into_iter()
+    }
+
+    /// The projections are paused at random, and so take their sources for late. So do the followers.
+    fn suffer_crowd(&mut self) {
+        self.await_whole();
+        self.run_for(SETTLING);
+        *self.tally.faults.entry("crowd").or_default() += 1;
+        let (mut paused, mut busiest) = (Vec::<(Time, Node)>::new(), Vec::new());
+        for step in 0..1000 {
+            let via = self.random_member();
+            self.transact(via, Program::put(step, 0));
+            let projections = [(); 2].map(|()| Node::Projection(self.random_member()));
+            let follower = Some(self.rng.random_range(0..self.logs.len()))
+                .filter(|&it| step % 40 == 0 && Some(it) != self.leader());
+            for node in projections.into_iter().chain(follower.map(Node::Log)) {
+                paused.push((self.now + up_to(&mut self.rng, Duration::from_millis(200)), node));
+                self.pause(node);
+            }
+            self.run_for(Duration::from_millis(10));
+            let now = self.now;
+            paused.extract_if(.., |it| it.0 <= now).for_each(|(_, node)| self.resume(node));
+            let feeds = |log| self.sources().filter(|it| it.1.index() == log).count();
+            busiest.extend((0..self.logs.len()).map(feeds).max());
+        }
+        paused.into_iter().for_each(|(_, node)| self.resume(node));
+        busiest.sort_unstable();
+        let usual = busiest[busiest.len() * 9 / 10];
+        assert!(
+            usual <= MOST_FEEDS,
+            "for a tenth of the time, one replica had {usual} feeds or more"
+        );
+        self.check_whole();
     }
 }

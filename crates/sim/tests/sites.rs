@@ -14,5 +14,5 @@ fn the_feeds_and_the_lead_go_home_after_the_faults_of_whole_sites() {
             true
         },
     );
-    assert!(tally.faults["site-fault"] > 10, "{tally:?}");
+    assert!(tally.faults["site-fault"] > 10 && tally.faults["crowd"] > 1, "{tally:?}");
 }

@@ -59,6 +59,8 @@ pub(crate) struct Desk {
     /// The leader wants to know which replicas are in reach.
     owes_poll: bool,
     vigil: Vigil,
+    /// Left here for the feed, which may be busy.
+    pub new_placement: Option<crate::Placement>,
     /// The last time that the log's clocks were heard to agree on.
     clock: Option<clock::Agreed>,
     round_trip: RoundTrip,
@@ -102,6 +104,7 @@ impl Desk {
             contacts: Contacts::default(),
             owes_poll: false,
             vigil: Vigil::new(),
+            new_placement: None,
             clock: None,
             round_trip: RoundTrip::default(),
             link: Link::new(config),

@@ -72,6 +72,9 @@ impl Feed {
             if !self.is_held {
                 desk.applied(now, shared.store.view(), &[]);
             }
+            if let Some(placement) = desk.new_placement.take() {
+                self.source.place(placement, self.running.is_some());
+            }
             (desk.commit(), desk.leader(), desk.distance(), desk.number())
         };
         self.backlog.lock().note_cluster(leader, distance).advance(now, effects);
@@ -84,6 +87,9 @@ impl Feed {
         let offer = self.catch_up.lock().due_offer();
         if let Some((from, offer)) = offer {
             self.take_offer(shared, from, offer, effects);
+        }
+        if let Some(log) = self.source.due_bid(now) {
+            self.try_source(shared, now, log, effects);
         }
         for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);
@@ -122,6 +128,12 @@ impl Feed {
 
     /// `log` holds the commit point that it was probed for.
     pub fn offered(&mut self, shared: &Shared, now: Time, log: LogId, effects: &mut Vec<Effect>) {
+        if self.source.weigh(now, log) {
+            self.try_source(shared, now, log, effects);
+        }
+    }
+
+    fn try_source(&mut self, shared: &Shared, now: Time, log: LogId, effects: &mut Vec<Effect>) {
         let old = self.source.current();
         if self.source.offered(now, log) {
             self.source_commit = None;

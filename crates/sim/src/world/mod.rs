@@ -345,7 +345,10 @@ impl World {
             Node::Projection(index) => self.start_projection(index),
         };
         match started {
-            Ok(()) => self.schedule_own(node, Duration::ZERO, Work::Tick),
+            Ok(()) => {
+                self.tell_placement(node);
+                self.schedule_own(node, Duration::ZERO, Work::Tick)
+            }
             Err(error) => self.died(node, &error, true),
         }
     }
