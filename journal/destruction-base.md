@@ -22,6 +22,15 @@ The base does keep a dropped column of a row that has not been written since. It
 
 A loader reads 16 evenly spaced pieces first, to choose the dictionary. The one run that it writes may never be merged again, so a dictionary from the first piece alone would stay.
 
+One run each, in the tests' optimised profile on a busy machine. Each entry inserted one row of about 100 bytes, and the pieces went to plain files, with no compression or archive.
+
+| Rows | Store | Base | Writing: CPU, peak memory | Loading: CPU, peak memory | Store made from it |
+|---|---|---|---|---|---|
+| 3 million | 180 MB | 294 MB | 2.9 s, 16 MiB | 2.4 s, 48 MiB | 181 MB |
+| 12 million | 720 MB | 1,184 MB | 14.2 s, 26 MiB | 10.3 s, 87 MiB | 728 MB |
+
+Memory still rose between the two. By design it is bounded by the store's caches, one unfinished table and the marks, but no run was large enough to show it level off.
+
 ## Who says that there is a cut
 
 A hollow part does not name the entry that destroyed it. That was my first plan, and it fails twice. A second cut can destroy that entry, and a restore can stop short of it.
@@ -58,6 +67,7 @@ The replica that it follows says so, and only then, so a cluster with no cut sen
 It turns down a peer that was made from an earlier base, unless no piece has come for ten seconds. Serving matters more than being clean, and the store's cut shows that it must be made again.
 
 This logic is tested with real replicas and projections in lockstep, under lost messages, wrong pieces, power cuts and a full disk (`crates/projection/tests/base.rs`). The simulator makes no cut yet.
+The test on real processes adds the cut's entry to a stopped cluster's archive, hollows that, and runs a cluster that is restored from it. So no test has cut a cluster while it served, or an archive in S3.
 
 ## Limits
 
