@@ -157,6 +157,26 @@ async fn a_stored_cluster_gives_its_answers_and_takes_writes() {
 }
 
 #[tokio::test]
+async fn a_stored_log_has_an_event_for_each_of_its_records_and_for_its_upgrade() {
+    const UNMATCHED: &str = "WITH
+        events AS (SELECT position, time, kind, role, sqlstate, _statement, _parameters
+            FROM daybook.events(daybook.horizon()) WHERE detail ? 'projection'),
+        records AS (SELECT entry, time, kind, role, sqlstate, statement, parameters
+            FROM daybook.reads WHERE entry > daybook.horizon())
+        SELECT (SELECT count(*) > 0 FROM events), count(*)
+        FROM ((TABLE events EXCEPT ALL TABLE records) UNION ALL (TABLE records EXCEPT ALL TABLE events)) d";
+    const RISEN: &str = "SELECT position FROM daybook.events(daybook.horizon())
+        WHERE kind = 'upgrade' AND detail -> 'version' ->> 1 = '8'";
+    for record in records() {
+        let mut cluster = unpack(&record).await;
+        cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        until("the upgrade's event", async || cluster.sql("proj1", RISEN).await.rows.pop()).await;
+        let found = cluster.sql("proj1", UNMATCHED).await.rows;
+        assert_eq!(found, [[Some("t".into()), Some("0".into())]], "{}", record.display());
+    }
+}
+
+#[tokio::test]
 async fn the_upgrade_keeps_the_claims_that_a_log_has() {
     const GAPS: &str = "SELECT DISTINCT statement FROM daybook.reads WHERE kind = 'gap'";
     for has_emptied_file in [false, true] {
