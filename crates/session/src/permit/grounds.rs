@@ -263,7 +263,8 @@ fn type_in(catalog: &Catalog, table: Space, cell: u16) -> Option<Digest> {
 
 fn name_in(today: &Catalog, id: Space) -> &str {
     let live = today.relation_by_id(id).map(|it| it.name());
-    live.or_else(|| today.access(id)?.dropped_as.as_deref()).unwrap_or_default()
+    let system = || spaces::GRANTABLE.iter().find(|it| it.1 == id).map(|it| it.0);
+    live.or_else(|| today.access(id)?.dropped_as.as_deref()).or_else(system).unwrap_or_default()
 }
 
 fn digest(parts: &impl Serialize) -> Digest {
