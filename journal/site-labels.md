@@ -54,6 +54,9 @@ In the simulator, 48 projections and their followers are paused at random for te
 On a machine with a load of over 200 on 32 cores, `availability/feeds_crowd_one_follower` sampled the busiest replica twenty times. 0.6.0 had a median of 21 and a peak of 36.
 This build had a median of 15.5 and a peak of 42, and seven samples over 18. So the herd disperses sooner, and can still form.
 
+**Fresh seeds that fail.** A run from 9000001000000 that was cut short found four. In 9000001000045 and 9000001000155 the busiest replica has 20 and 19 feeds for a tenth of the time, which the count of feeds should mend.
+In 9000001000004 and 9000001000015 a site's replicas are slow for 36 s. Its projection tries them and leaves again until its wait has grown, and so stays on a far source for longer than the 11 s that the check allows.
+
 ## Three regions on real processes
 
 `tests/faults/runner.py --regions` delays each packet between regions, and records 300 requests a second. These are single runs of a debug build with 5 + 3 nodes, and give the longest time in which a spared site committed nothing.
@@ -67,3 +70,6 @@ This build had a median of 15.5 and a peak of 42, and seven samples over 18. So 
 
 `tests/faults/wide_bytes.py` counts whole packets, with 12 projections and 3,000 writes a second. **A wrong guess:** 0.6.0 was expected to have eight of its twelve feeds cross regions. At a load of about 40 it had at most two, and 1,180 to 1,380 bytes for each entry.
 A busy projection finds a far source late, and then leaves it for the first to answer, which is near. What remains is the replicas' own traffic, which labels do not change.
+
+This build could be run only at a load of over 250, where it carried 500 to 770 entries a second, with four feeds across regions and 3,600 to 5,900 bytes for each entry. The replicas' pings do not fall with the rate, so that cannot be compared.
+**Half of 0.6.0's bytes has not been shown.** Both builds need a quiet machine.
