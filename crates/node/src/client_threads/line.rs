@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
@@ -25,9 +25,15 @@ const PATIENCE: Duration = Duration::from_millis(50);
 pub struct Line {
     waiting: Mutex<VecDeque<(Instant, Arc<Place>)>>,
     has_formed: Notify,
+    reading_nanos: AtomicU64,
 }
 
 impl Line {
+    /// How long readers have had its thread, since the last call.
+    pub fn take_reading_time(&self) -> Duration {
+        Duration::from_nanos(self.reading_nanos.swap(0, Relaxed))
+    }
+
     /// Give it a task on the writers' runtime.
     pub async fn let_on(self: Arc<Self>) {
         self.let_on_within(PATIENCE).await;
@@ -83,7 +89,14 @@ impl Place {
         mut work: Pin<&mut impl Future<Output = T>>,
     ) -> impl Future<Output = T> {
         let waker = Waker::from(Arc::clone(self));
-        poll_fn(move |_| work.as_mut().poll(&mut Context::from_waker(&waker)))
+        poll_fn(move |_| {
+            let began = (!self.is_writer.load(Relaxed)).then(Instant::now);
+            let polled = work.as_mut().poll(&mut Context::from_waker(&waker));
+            if let Some(began) = began {
+                self.line.reading_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+            }
+            polled
+        })
     }
 }
 
@@ -147,6 +160,21 @@ mod tests {
         let order = on_one_thread(order_of(habits, Duration::MAX));
         assert_eq!(order.len(), 200);
         assert!(order[..=2 * WRITERS_A_TURN].contains(&150), "{order:?}");
+    }
+
+    #[test]
+    fn only_a_reader_s_turn_counts_as_reading() {
+        const TURN: Duration = Duration::from_millis(2);
+        let reading_time = |habit| {
+            on_one_thread(async move {
+                let line = Arc::<Line>::default();
+                let place = line.place().await;
+                place.note(habit);
+                place.hold(pin!(async { std::thread::sleep(TURN) })).await;
+                line.take_reading_time()
+            })
+        };
+        assert!(reading_time(Habit::Reads) >= TURN && reading_time(Habit::Writes).is_zero());
     }
 
     /// How often a task that is always ready runs, while 200 writers come and go.

@@ -1,7 +1,7 @@
 //! The threads that serve a projection's SQL connections: as few as the load needs.
 //!
 //! Waking a thread costs about as much as serving a request, and one that has slept finds its
-//! caches cold. So a light load is served on the thread that has the links to the log, where a
+//! caches cold. So any load that fits is served on the thread that has the links to the log, where a
 //! request needs no other. Connections move only when the number of threads changes.
 //!
 //! Writers leave that thread first. They are answered in bursts, which cross between threads
@@ -152,7 +152,9 @@ impl ClientThreads {
             // This task is on the links' thread. If a spare has taken over, its clock says nothing.
             let is_same = thread::current().id() == thread;
             let links_running = if is_same { share((&thread_cpu(), ran)) } else { links };
-            let (writers, readers) = need.review(Shares { links, links_running, writers, readers });
+            let links_reading = self.line.take_reading_time().div_duration_f64(elapsed);
+            let shares = Shares { links, links_running, links_reading, writers, readers };
+            let (writers, readers) = need.review(shares);
             self.writers.used.store(writers, Relaxed);
             self.readers.used.store(readers, Relaxed);
             before = after;

@@ -7,18 +7,25 @@ struct Limits {
     easy: f64,
 }
 
-/// Every request waits for the links' thread, so that one is kept emptier.
-const WITH_LINKS: Limits = Limits { busy: 0.5, easy: 0.35 };
+/// Writers wait in a line there and hold up only each other, so they may nearly fill the links' thread.
+/// One limit serves both ways, since the same work takes two threads longer than one.
+const WITH_LINKS: Limits = Limits { busy: 0.8, easy: 0.8 };
+/// Readers' own turns on that thread. Their records' messages come on top.
+const READING_WITH_LINKS: Limits = Limits { busy: 0.25, easy: 0.2 };
 const WRITERS: Limits = Limits { busy: 0.75, easy: 0.55 };
 /// Readers wait for one sync together, and then queue for their thread, which has stood idle meanwhile.
 const READERS: Limits = Limits { busy: 0.5, easy: 0.35 };
 const EASY_REVIEWS: u32 = 10;
+/// One review can find the links' thread full only because the machine stood still for a moment.
+const FULL_REVIEWS: u32 = 2;
 
 /// The share of the time for which each thread has worked since the last review.
 pub struct Shares<'a> {
     pub links: f64,
     /// The same without its waits for a core, which another thread for readers would only add to.
     pub links_running: f64,
+    /// The part of `links` that went to readers.
+    pub links_reading: f64,
     pub writers: &'a [f64],
     pub readers: &'a [f64],
 }
@@ -26,23 +33,30 @@ pub struct Shares<'a> {
 pub struct Need {
     writers: Count,
     readers: Count,
+    full_reviews: u32,
 }
 
 impl Need {
     /// Takes the most that each may have.
     pub fn new(writers: usize, readers: usize) -> Self {
         let count = |most, limits| Count { threads: 0, most, limits, easy_reviews: 0 };
-        Self { writers: count(writers, WRITERS), readers: count(readers, READERS) }
+        Self { writers: count(writers, WRITERS), readers: count(readers, READERS), full_reviews: 0 }
     }
 
     /// Returns the writers' threads and the readers'. Those with none share the links' thread.
     /// Writers are the first to leave it, and the last to come back.
     pub fn review(&mut self, shares: Shares<'_>) -> (usize, usize) {
-        let Shares { links, links_running, writers, readers } = shares;
+        let Shares { links, links_running, links_reading, writers, readers } = shares;
         if self.writers.threads > 0 {
-            self.readers.review(links_running, readers, 0);
+            let may_return = links_running + readers.iter().sum::<f64>() < READERS.easy;
+            self.readers.review(readers, links_running > READERS.busy, may_return);
         }
-        self.writers.review(links, writers, self.readers.threads.min(1));
+        let is_full = links > WITH_LINKS.busy || links_reading > READING_WITH_LINKS.busy;
+        self.full_reviews = if is_full { self.full_reviews + 1 } else { 0 };
+        let may_return = self.readers.threads == 0
+            && links_reading < READING_WITH_LINKS.easy
+            && links + writers.iter().sum::<f64>() < WITH_LINKS.easy;
+        self.writers.review(writers, self.full_reviews >= FULL_REVIEWS, may_return);
         (self.writers.threads, self.readers.threads)
     }
 }
@@ -55,12 +69,13 @@ struct Count {
 }
 
 impl Count {
-    fn review(&mut self, links: f64, own: &[f64], least: usize) {
+    /// The flags say whether they must leave the links' thread, and whether they may return to it.
+    fn review(&mut self, own: &[f64], must_leave: bool, may_return: bool) {
         let Limits { busy, easy } = self.limits;
         let (work, is_full) = (own.iter().sum::<f64>(), own.iter().any(|&it| it > busy));
         let (is_busy, is_easy) = match self.threads {
-            0 => (links > WITH_LINKS.busy, false),
-            1 => (is_full, least == 0 && links + work < WITH_LINKS.easy),
+            0 => (must_leave, false),
+            1 => (is_full, may_return),
             threads => (is_full, work < easy * (threads - 1) as f64),
         };
         self.easy_reviews = if is_easy && !is_busy { self.easy_reviews + 1 } else { 0 };
@@ -84,10 +99,11 @@ mod tests {
                 links += if threads == 0 { load } else { 0.0 };
                 vec![(load / threads as f64).min(1.0); threads]
             };
+            let links_reading = if need.readers.threads == 0 { reads.min(0.95) } else { 0.0 };
             let writers = &spread(writes, need.writers.threads);
             let readers = &spread(reads, need.readers.threads);
             let links = f64::min(links, 1.0);
-            need.review(Shares { links, links_running: links, writers, readers })
+            need.review(Shares { links, links_running: links, links_reading, writers, readers })
         };
         (0..reviews).map(review).collect()
     }
@@ -98,29 +114,52 @@ mod tests {
         let mut writers = |load, reviews| {
             Vec::from_iter(follow(&mut need, (load, 0.0), reviews).iter().map(|it| it.0))
         };
-        assert_eq!(writers(0.4, 3), [0, 0, 0]);
-        assert_eq!(writers(3.0, 5), [1, 2, 3, 5, 5]);
+        assert_eq!(writers(0.7, 3), [0, 0, 0]);
+        assert_eq!(writers(3.0, 6), [0, 1, 2, 3, 5, 5]);
         assert_eq!(writers(20.0, 2), [8, 8]);
         let falling = writers(0.1, 80);
         assert_eq!([falling[8], falling[9], falling[78], falling[79]], [8, 7, 1, 0]);
     }
 
     #[test]
+    fn writers_may_fill_more_of_the_links_thread_than_readers() {
+        let settled = |load| follow(&mut Need::new(2, 2), load, 30)[29];
+        assert_eq!([(0.55, 0.15), (0.65, 0.15), (0.1, 0.5)].map(settled), [(0, 0), (1, 0), (1, 1)]);
+    }
+
+    #[test]
+    fn a_moment_s_rush_moves_no_writers() {
+        let mut need = Need::new(2, 2);
+        for load in [0.6, 2.0].repeat(10) {
+            assert_eq!(follow(&mut need, (load, 0.0), 1), [(0, 0)]);
+        }
+    }
+
+    #[test]
     fn readers_stay_with_the_links_however_many_write() {
-        assert_eq!(follow(&mut Need::new(2, 2), (20.0, 0.2), 4), [(1, 0), (2, 0), (2, 0), (2, 0)]);
+        assert_eq!(
+            follow(&mut Need::new(2, 2), (20.0, 0.2), 5)[1..],
+            [(1, 0), (2, 0), (2, 0), (2, 0)]
+        );
     }
 
     #[test]
     fn readers_stay_with_links_that_only_wait_for_a_core() {
         let mut need = Need::new(1, 2);
-        let shares = || Shares { links: 0.9, links_running: 0.3, writers: &[1.0], readers: &[] };
-        assert_eq!([(); 3].map(|()| need.review(shares())), [(1, 0); 3]);
+        let shares = || Shares {
+            links: 0.9,
+            links_running: 0.3,
+            links_reading: 0.0,
+            writers: &[1.0],
+            readers: &[],
+        };
+        assert_eq!([(); 4].map(|()| need.review(shares()))[1..], [(1, 0); 3]);
     }
 
     #[test]
     fn many_readers_leave_the_links_last_and_come_back_first() {
         let mut need = Need::new(2, 2);
-        assert_eq!(follow(&mut need, (0.0, 3.0), 4), [(1, 0), (1, 1), (1, 2), (1, 2)]);
+        assert_eq!(follow(&mut need, (0.0, 3.0), 5)[1..], [(1, 0), (1, 1), (1, 2), (1, 2)]);
         let mut falling = follow(&mut need, (0.1, 0.1), 40);
         falling.dedup();
         assert_eq!(falling, [(1, 2), (1, 1), (1, 0), (0, 0)]);
@@ -148,10 +187,11 @@ mod tests {
     #[test]
     fn one_busy_connection_keeps_the_others_spread_out() {
         let mut need = Need::new(4, 4);
-        follow(&mut need, (1.0, 0.0), 1);
+        follow(&mut need, (1.0, 0.0), 2);
         let shares = || Shares {
             links: 0.0,
             links_running: 0.0,
+            links_reading: 0.0,
             writers: &[1.0, 0.0, 0.0, 0.0],
             readers: &[],
         };

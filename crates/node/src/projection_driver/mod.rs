@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use daybook_cluster::{Address, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame};
+use daybook_cluster::{
+    Address, Dispatch, Event, KeyFile, Lane, Membership, Network, Peer, Settings, frame,
+};
 use daybook_disk::Disk;
 use daybook_format::protocol::{FromLog, ToLog};
 use daybook_format::{ClusterVersion, LogId, ProjectionId, Time};
@@ -486,6 +488,7 @@ fn decode<T: DeserializeOwned>(from: Peer, message: &[u8]) -> Option<T> {
 }
 
 pub(crate) fn send(network: &Network, effects: &mut Vec<Effect>) {
+    let mut dispatch = Dispatch::new(network);
     for mut effect in effects.drain(..) {
         if let Effect::ToLog(_, ToLog::Propose { proposals, .. }) = &mut effect {
             if network.is_loopback() {
@@ -504,7 +507,7 @@ pub(crate) fn send(network: &Network, effects: &mut Vec<Effect>) {
                 }
                 network.send(Peer::Log(to), Lane::Bulk, &ToLog::SendAhead { link, part })
             }
-            Effect::ToLog(to, message) => network.send(Peer::Log(to), Lane::Main, &message),
+            Effect::ToLog(to, message) => dispatch.send(Peer::Log(to), Lane::Main, &message),
             Effect::ToPeer(to, message) => {
                 let lane = if matches!(message, PeerMessage::Chunk { .. }) {
                     Lane::Bulk
