@@ -40,7 +40,6 @@ The host took at most 0.2 cores.
 | No rest until the entries' time, only to measure | 2.81, 2.69, 2.87 | 9, 10, 16 |
 
 All the bold rows together took 2.92 / 12.5 against 3.66 / 7.6, on a later build that had the straight path. In a second such run the host took 5 to 9 cores, and they lost: 15.2 / 46 against 12.1 / 26.
-A witness's replies were written by its own thread in all of these. The product still leaves them to the sockets' thread.
 
 | Saturated; the host took 2 cores in the third run | Thousands a second | Lookups |
 |---|---|---|

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use daybook_cluster::{Lane, Network, Peer};
+use daybook_cluster::{Dispatch, Lane, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::FromLog;
 use daybook_format::witness::{FromWitness, ToWitness};
@@ -152,8 +152,9 @@ impl Shared {
     }
 
     fn send(&self, replies: impl IntoIterator<Item = (ProjectionId, FromWitness)>) {
+        let mut dispatch = Dispatch::new(&self.network);
         for (to, reply) in replies {
-            self.network.send(Peer::Projection(to), Lane::Main, &FromLog::Witness(reply));
+            dispatch.send(Peer::Projection(to), Lane::Main, &FromLog::Witness(reply));
         }
     }
 }
