@@ -15,7 +15,8 @@ impl Session {
     /// Fails the transaction, and returns the error to show. That may be another: an earlier
     /// statement can turn out to have failed first.
     pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
-        if let Some(Handover::Doubt) = self.handover.take() {
+        let handover = self.handover.take();
+        if let Some(Handover::Doubt) = handover {
             self.untold.note(Fate::InDoubt);
         }
         error = self.abort_lookups(error).await;
@@ -24,7 +25,8 @@ impl Session {
         let (mut refused, context) = (self.at_fault.take(), self.context());
         let (person, ending) = (self.settings().person.clone(), self.ending.take());
         let mut is_in_block = self.status != TransactionStatus::Idle;
-        let mut has_lost_end = false;
+        // The straight path had already come as far as the commit.
+        let mut has_lost_end = handover.is_some();
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
             error = aborted.error;

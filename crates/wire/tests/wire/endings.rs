@@ -56,7 +56,7 @@ fn send(client: &mut Client, request: &[&str]) -> usize {
     request.iter().filter(|&&sql| sql == SYNC).count()
 }
 
-fn key(client: &Client) -> CancelKey {
+pub fn key(client: &Client) -> CancelKey {
     let word = |at: usize| u32::from_be_bytes(client.cancel_key[at..at + 4].try_into().unwrap());
     CancelKey { session: word(0), secret: word(4) }
 }

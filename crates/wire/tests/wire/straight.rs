@@ -162,6 +162,31 @@ async fn a_refused_proposal_runs_again_and_commits_once() {
 }
 
 #[tokio::test]
+async fn a_cancel_before_a_refusal_is_not_hidden_from_a_later_commit() {
+    let cluster = Cluster::with_projections(Options::default(), 2).await;
+    let mut a = prepared(&cluster).await;
+    a.script("SELECT n FROM t").answer().await;
+    let other =
+        daybook_session::Engine::new(cluster.running.projection(1), crate::KEY, Options::default());
+    let mut b = other.begin_login("admin", None).await.unwrap().accept(&[]).unwrap();
+    cluster.running.starve(Some(ProjectionId(0)));
+    b.query("UPDATE t SET n = 3").await.unwrap();
+    cluster.running.deafen(true);
+    let key = crate::endings::key(&a);
+    let cancel = async {
+        while cluster.running.projection(0).status().pending_writes == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        cluster.engine.cancel(key);
+        cluster.running.deafen(false);
+    };
+    let (answer, ()) =
+        tokio::join!(answer(&cluster, request(&mut a, "begin double:0 commit")), cancel);
+    assert_eq!(answer, ("BEGIN, error 57014, ready E".into(), Err(Detour::Refused)));
+    assert_eq!(a.script("COMMIT").answer().await, "error 40001, ready I");
+}
+
+#[tokio::test]
 async fn a_proposal_in_doubt_never_runs_again() {
     for (words, expected) in [
         ("raise:0", "error 40003, ready I"),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use daybook_value::Text;
 
+use super::Handover;
 use crate::caller::Caller;
 use crate::position::Positions;
 use crate::session::odbc::Opening;
@@ -107,7 +108,11 @@ impl Session {
         let Checkpoint { settings, reported, stamp_reported, positions, jobs } = checkpoint;
         (self.scopes, self.usage) = (Scopes::new(settings), Usage::default());
         (self.reported, self.guest.reported) = (reported, stamp_reported);
-        (self.positions, self.jobs) = (positions, jobs);
+        self.positions = positions;
+        // What may have committed has used up its numbers, or the next request would draw the same.
+        if !matches!(self.handover, Some(Handover::Doubt)) {
+            self.jobs = jobs;
+        }
         (self.status, self.opening) = (TransactionStatus::Idle, Opening::NoneYet);
         (self.has_queried, self.is_last_held) = (false, false);
         self.renew_barrier();
