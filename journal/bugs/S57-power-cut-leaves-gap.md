@@ -14,3 +14,6 @@ A file that was never synced is not yet listed, so no `synced` answer relied on 
 **Cost.** Ten bytes a sector. A file that outgrows its size takes one more sync. A power cut still leaves its true gap, for refusals and `batched` reads.
 
 **Tests.** The scenario `power-cut-spares-synced-reads`, and a test of 300 power cuts in `sheet.rs`. Seeds with SQL now reject a gap for damage after a mere power cut.
+
+**A remnant.** A projection that starts with an empty store makes a bare file before it knows the cluster's version. That file stayed as a spare until the next record, and a power cut could tear its clearing.
+Seed 3000000000000030 met this once the SQL seeds were redrawn. Bare spares are now removed as soon as the version is known.
