@@ -55,7 +55,7 @@ On a machine with a load of over 200 on 32 cores, `availability/feeds_crowd_one_
 This build had a median of 15.5 and a peak of 42, and seven samples over 18. So the herd disperses sooner, and can still form.
 
 **Fresh seeds that fail.** A run from 9000001000000 that was cut short found four. In 9000001000045 and 9000001000155 the busiest replica has 20 and 19 feeds for a tenth of the time, which the count of feeds should mend.
-In 9000001000004 and 9000001000015 a site's replicas are slow for 36 s. Its projection tries them and leaves again until its wait has grown, and so stays on a far source for longer than the 11 s that the check allows.
+In 9000001000004 and 9000001000015 a site's replicas are slow for 36 s. Its projection tries them and leaves again until its wait has grown, and so stays on a far source for longer than the 11 s that the check allows. A projection with a far source now tries its own site every 8 s at least.
 
 ## Three regions on real processes
 

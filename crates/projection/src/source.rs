@@ -29,6 +29,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// time that the preferred one has to be left again, since the link to it may be too slow.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
 const MAX_RETURN_EVERY: Duration = Duration::from_secs(128);
+/// The same for a projection that is fed from another site, which costs a wide link all the while.
+const MAX_FAR_RETURN_EVERY: Duration = Duration::from_secs(8);
 /// After a change of leader, the comparison waits for a commit point of the new one's. A deposed
 /// leader that is cut off holds every earlier one.
 const SETTLE: Duration = Duration::from_millis(500);
@@ -148,6 +150,13 @@ impl Source {
             self.current = if is_fed { self.current } else { placement.home(self.leader) };
             (self.placement, self.bid, self.returned_at) = (placement, None, None);
             (self.return_every, self.return_due) = (RETURN_EVERY, Time::default());
+        }
+    }
+
+    fn wait_to_return(&self, source: LogId) -> Duration {
+        match self.demerit(source).is_far {
+            true => self.return_every.min(MAX_FAR_RETURN_EVERY),
+            false => self.return_every,
         }
     }
 
@@ -301,7 +310,7 @@ impl Source {
             // The preferred source may be the slow one, and would be stayed with.
             let due = now >= self.return_due.max(self.stays_until);
             if due {
-                self.return_due = now + self.return_every;
+                self.return_due = now + self.wait_to_return(current);
             }
             others.filter(|&log| due && log == self.preferred()).collect()
         } else if now.since(self.probed_at) < PROBE_EVERY {
@@ -392,7 +401,7 @@ impl Source {
                     MAX_RETURN_EVERY.min(self.return_every * 4)
                 };
             }
-            self.return_due = now + self.return_every;
+            self.return_due = now + self.wait_to_return(log);
         } else if let Race::Began(_) | Race::LedBy(..) = self.race {
             if log == self.current {
                 (self.race, self.probe) = (Race::NotBefore(now + PROBE_EVERY), None);

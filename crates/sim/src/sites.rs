@@ -234,7 +234,7 @@ impl World {
             assert!(self.now < end, "the lead did not go to the preferred site");
             self.glance();
         }
-        // A projection that has had to leave its source twice waits 8 s before it goes back.
+        // A projection that is fed from another site tries its own every 8 s at least.
         let end = self.now + Duration::from_secs(8) + SETTLING;
         while let Some((index, source)) = self.sources().find(|&(index, source)| {
             Node::Log(source.index()).site() != Node::Projection(index).site()
