@@ -21,6 +21,18 @@ All 17 nodes and the load shared 32 AMD EPYC cores and one virtual disk, in plai
 All six runs stalled for 5 to 10 s between seconds 65 and 85, and so did three at 100,000, with the stall between seconds 75 and 101. Outside the stalls the slowest 1% of writes took 20 to 60 ms.
 The cluster writes 280 MB a second before its first large merge, and 390 after. Flushes are 125 of that, merges 115, and the logs and their sealing 60 each.
 
+**The disk stalls by itself under that load.** `experiments/disk-alone/steady.py` writes files at a steady rate and times small syncs beside them. No part of Daybook runs, and it removes nothing until it ends.
+
+| MB a second | Seconds | The usual median sync, ms | Stalls, in which the median was 12 to 55 ms |
+|--:|--:|---|---|
+| 390 | 90 | 0.6 | Seconds 33 to 42, and most of 69 to 81 |
+| 390 | 90 | 0.5 | 48 to 60, and from 84 |
+| 390 | 90 | 0.4 | 33 to 48 |
+| 290, three times | 21 | 0.2 to 0.6 | None, but these runs were too short to clear that rate |
+
+So on this host a long run at such a rate measures the disk, which seventeen nodes share. Why it stalls, and the highest rate that it can keep up, are not known.
+The next things to try are a disk for each node, fewer bytes written, and pausing merges while syncs are slow. Sealing wrote as many bytes as the logs had, so it is the first place to look.
+
 **The comparison could not keep up, whatever its share.** It rested at least 20 ms after each slice of a megabyte, which by arithmetic allows under 100,000 entries a second.
 Once behind, each projection took its whole backlog as one window. Their slices then differed, so each was read twice: for its own question, and for a peer's.
 
