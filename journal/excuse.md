@@ -1,0 +1,103 @@
+# Excusing absent replicas
+
+**This has not landed, and there is no such command.** It is kept as a patch in [`experiments/excuse`](../experiments/excuse/README.md), which says what blocks it. The models, seeds and tests named below are in that patch.
+
+## The problem
+
+A rebooted replica does not count until a quorum has confirmed it. So with a site of two replicas down, one clean reboot stopped all writes, and after ten seconds all reads.
+A review of 0.6.0, by a model, ran exactly that. The only remedy was `member replace --disk-is-lost`, which throws away two good disks.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Trust a rebooted majority | It loses a commit. `TrustTheRebooted` in the model |
+| A counter kept elsewhere, which shows that a disk is not old | It would have to cover every acknowledged write, so it is another replica. Projections and archives lag: they can expose an old disk, but not rule one out |
+| Replace the absent with blank disks | It works, and assumes the same thing as an excuse. But it discards the only disks that could prove the assumption wrong, and the refill takes hours |
+| **The operator vouches for the running processes** | Chosen. It discards nothing, and the log records who was left out and why |
+| Leave a silent site out automatically | Not built here. It needs no operator, but helps only if the site went first |
+
+The operator names the running replicas' processes. Each keeps that statement in memory only, and answers given under it by all of them stand for "every replica".
+That is the review's rule, and the sections below explain four additions.
+
+## What the model found
+
+The rule went into `crates/log/tests/model` before any code. The review's own model had passed it. **The project's model did not,** because its leaders may also send only part of their log.
+
+| Failure | The shortest story, among three replicas | The addition |
+|---|---|---|
+| `AbstainBeforeMajority` | log2 reboots, and answers the leader log1 while unconfirmed. That promises not to count without log1's new entry. log1 is cut off and excused, and log2 and log3 commit. Later log3 gets an old disk and takes that entry from log1, which commits it by log2's stale promise | Such an answer counts only if it was given after a majority held the entry, as a pledge does. It costs one more round trip, only when some disk is still filling |
+| `ExcuseOutlastsReturn` | The same promise is made after the excuse, to an excused leader. A replaced process then wins by the excuse | Following a leader that is not vouched for ends the excuse |
+| `ExcuseOutlastsReplacement` | A vouched process is replaced but keeps running. Its successor is confirmed and elects with the excused, while the old leader commits with the old process | A leader that names a successor ends the excuse |
+
+The review's model finds the first too, once its appends may be partial. Honouring the promise at the voter would not have been enough, since a second reboot forgets it.
+
+The review's three wrong rules are all found:
+
+| Wrong rule | Found within |
+|---|---|
+| It names replicas, not processes | Three replicas, with an election, a reboot and a lost disk |
+| It is false | The same |
+| Answers from before it count | Five replicas with two leaders. The search starts eight steps in, since from the start it had not finished after five minutes |
+
+The real rule holds in every state of these bounds:
+
+| Replicas | Bounds, besides one excuse | States |
+|---|---|--:|
+| 3 | A write, an election, a reboot and a lost disk | 2.2 million |
+| 3 | An election, a reboot and a doubled process | 2.7 million |
+| 3 | Two elections, a power cut of all, and a second excuse | 109,000 |
+| 3 | Two elections and a lost disk | 175,000 |
+| 3 | An election, two reboots and a lost disk | 3.4 million |
+| 5 | A write, an election and a lost disk. The second leader does nothing | 4.6 million |
+| 5 | Two leaders, one of which has named an old disk | 143,000 |
+
+It also holds in 40,000 random runs of five, with up to three excuses. The model gives an excuse to all its replicas in one step. The simulator gives it to one at a time.
+
+## Witnesses
+
+The review proposed that a recovery take the excused as heard, with lost rings. Two things differ.
+
+- **The excuse names each witness's life.** Otherwise a replica could come back with an old disk after the excuse, and its short copy would seal the stream.
+- **It never causes a gap.** If the excused and the rings that are known to be lost are a majority, the recovery waits. The records may still exist in the absent site.
+
+An excuse helps only streams that were open when it was given. The fourth addition makes that exact: it names the end of the best log, and holds for no log without it.
+
+## What the simulator found
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A fresh read over all keys missed the excuse's key | The leader wrote the key without telling its certifier, which then called an early read unchanged | It tells the certifier |
+| `daybook.reads` stayed blocked after the excuse | A stream's opening had waited through the outage, and committed afterwards with lives that had ended | An opening is dropped if an excuse has come since it was drawn up. A first try read that outside the transaction, and was not enough, since the proposal was sent again without being run again |
+| No leader, even with every replica back | To save time, a candidate asked again for votes that were given before the excuse. Each repeated vote made the voter refuse other candidates for a moment, and so for ever | It does not ask again. The next pre-vote comes within 550 ms |
+| No leader, with most disks taken for blank | An excuse had elected a cluster's first leader. A disk that missed that election looks like one installed again | An excuse is refused until there has been a leader |
+
+The last came up three times in a first campaign, which was stopped after 11,000 seeds. Six more of its seeds left a gap in the read log that the check did not allow.
+The four that were traced had a [stream that was born lost](stream-born-lost.md), which the check had missed: it overlooked the lives of a replaced process that started again, and a replica that was doubled when the stream opened.
+The check now counts both, and all six pass, though other changes may have altered their traces. It allows a gap for more streams than before, and still never for one that an answer relied on.
+
+The second campaign ran 20,000 fresh seeds from 60228118086027, on a release build, with the first of those two changes to the check. They made 56 simulated hours, with 81,924 excuses and 24,648 commits that needed one.
+None lost a commit or a record, or missed a bound on waiting. **One failed another check.** In seed 60228118100401, a leader's clock jumped 315 ms while its links were clogged.
+Its first reading of a restarted peer's clock had spent 300 ms in the clog, and so bore out the wrong time. The rule for entry times allows a round trip, but the check counts only slow links. No excuse was in use then, and that is left as it is.
+
+The later promise costs a new cluster one more round, which changes every seed's trace. Fixed seed 9000000000038 then puts 20 feeds on one replica, where its check allows 18. [About one such seed in 80](site-labels.md) did so before.
+
+| Planted in the simulator | Seeds until it was caught |
+|---|--:|
+| `excuse-names-seats` | 26 |
+| `excuse-is-false` | 7 |
+| `excuse-not-recorded` | 6 |
+| `excuse-hears-too-few-witnesses` | 1 |
+
+An excuse that names witnesses by their replicas was missed by 45 seconds of seeds, so it is planted in the witnesses' own model. Counting old answers is planted only in the log's model.
+
+## On real processes
+
+In one run of the patch's drill, on a debug build and a busy machine, the cluster had been stopped for 12 s. From the command's start, it returned after 300 ms,
+a write after 364 ms, and a query of `daybook.reads` after 433 ms. The lost site's ports refused connections. One that is silent adds up to 500 ms, which was not measured.
+
+## What was left out
+
+- The command cannot see an old disk after a reboot if no projection or archive is ahead of it. Nothing can.
+- `status` goes on naming the command when lost rings make a recovery wait for the excused, and when only a replica's marker shows an old disk. A tester, a model, found both.
+- A replica remembers that its disk was empty or old only until its machine reboots. Keeping that on the disk would need a new file, and an old copy would lack it anyway.
