@@ -8,7 +8,6 @@
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
 | H43 | Designs were weighed, and none was built |
 | R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Other seeds still fail. The simulator also missed W233 in over 1,000 seeds when it was planted again |
-| R136, R137 | They are the price of [never showing a definition that would change its meaning](../time-zones.md) |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |
 | R85, a feed that names a dropped table | A fix stopped the feed's parts from joining up, and was undone |
