@@ -30,3 +30,6 @@ Two things in the old log would have followed the copy:
 A request's fingerprint is keyed by `cluster.key`. So the copy cannot recognise a repeat of an older request, and refuses it with the position of the commit.
 
 **Tests.** `access/company_certificate` and `recovery/new_keys_share_no_secret`.
+
+A tester, a model, found that a chain joined by `cat` could lose its intermediate without a word, and replace a good certificate. The PEM reader skips a block that does not start its line, and only a leading byte order mark was removed.
+Each block now gets its own line. A certificate that is only for clients is refused too. The test is `access/certificate_joined_by_cat`.

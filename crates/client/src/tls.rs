@@ -28,7 +28,9 @@ pub fn config(roots: Option<&Path>, check_name: bool) -> Result<ClientConfig, Cl
 fn read_roots(path: &Path) -> Result<RootCertStore, ClientError> {
     let read = || -> Result<_, Box<dyn std::error::Error>> {
         let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_file_iter(path)? {
+        // A root that was added to the file may have brought a byte order mark.
+        let text = String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "");
+        for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
             roots.add(certificate?)?;
         }
         Ok(roots)

@@ -42,6 +42,10 @@ impl CompanyCertificate {
             .reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
             .ok_or_else(|| bad_chain(&"it has no certificate in PEM form"))?;
 
+        if !may_serve(&chain[0]) {
+            return Err(bad_chain(&"its extended key usage does not include serverAuth"));
+        }
+
         let key =
             PrivateKeyDer::from_pem_slice(&read(&key_path, true)?).map_err(|why| match why {
                 pem::Error::NoItemsFound => ClusterError::invalid(&key_path, NO_KEY),
@@ -64,10 +68,17 @@ impl CompanyCertificate {
     }
 }
 
+fn may_serve(certificate: &CertificateDer<'_>) -> bool {
+    x509_parser::parse_x509_certificate(certificate).is_ok_and(|(_, parsed)| {
+        parsed.extended_key_usage().is_ok_and(|usage| usage.is_none_or(|it| it.value.server_auth))
+    })
+}
+
 const NO_KEY: &str = "it has no private key in PEM form, or the key has a passphrase";
 const OTHER_KIND: &str = "the key must be RSA of 2,048 to 4,096 bits, P-256, P-384 or Ed25519";
 
-/// Without the byte order mark that some editors add.
+/// The PEM reader skips a block that does not start a line. Files that were joined may have a byte
+/// order mark there, or lack a line break, so each block is given a line of its own.
 fn read(path: &Path, is_secret: bool) -> Result<Vec<u8>, ClusterError> {
     let found = fs::metadata(path).map_err(ClusterError::file("read", path))?;
     if !found.is_file() || found.len() > MAX_FILE_BYTES {
@@ -80,5 +91,6 @@ fn read(path: &Path, is_secret: bool) -> Result<Vec<u8>, ClusterError> {
     if bytes.starts_with(b"\xff\xfe") || bytes.starts_with(b"\xfe\xff") {
         return Err(ClusterError::invalid(path, "it is in UTF-16; save it as ASCII or UTF-8"));
     }
-    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+    let text = String::from_utf8_lossy(&bytes);
+    Ok(text.replace('\u{feff}', "").replace("-----BEGIN", "\n-----BEGIN").into())
 }

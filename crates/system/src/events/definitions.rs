@@ -39,6 +39,13 @@ pub(super) fn object(entry: &Entry<'_>, sides: Sides<'_>, id: Space, out: &mut O
     if old.is_none() {
         new = new.map(|it| it.with("owner", sides.role_name(sides.new.owner(id))));
     }
+    // It may have been renamed before it was dropped. The drop, and the reads that commit after it,
+    // have only its last name.
+    if let (Some(old), None) = (&old, &new)
+        && let Some(last) = last_names(sides.new, id, old)
+    {
+        compare(entry, name, [Some(old), Some(&last)], out)?;
+    }
     compare(entry, name, [old.as_ref(), new.as_ref()], out)?;
     if new.is_none() {
         return Ok(());
@@ -49,6 +56,15 @@ pub(super) fn object(entry: &Entry<'_>, sides: Sides<'_>, id: Space, out: &mut O
         out.change(entry, "truncate", name, Vec::new())?;
     }
     compare_parts(entry, name, sides.both().map(|it| parts(it, id, is_moved)), out)
+}
+
+/// `old`, under the names that `catalog` keeps for it now that it has been dropped.
+fn last_names(catalog: &Catalog, id: Space, old: &Thing) -> Option<Thing> {
+    if let Some(schema) = catalog.schema_by_id(id) {
+        return Some(old.clone().with("name", &*schema.name));
+    }
+    let (name, schema) = (catalog.access(id)?.dropped_as.as_deref()?, catalog.schema_of(id)?);
+    Some(old.clone().with("name", name).with("schema", &*schema.name))
 }
 
 /// `None` unless it exists.

@@ -15,6 +15,7 @@ use super::output::{Detail, Flow, Output, ToJson, member};
 const WITHHELD: &str = "withheld";
 
 /// A role, a relation or a schema, or a part of one.
+#[derive(Clone)]
 pub(super) struct Thing {
     /// As `CREATE` names its kind.
     noun: &'static str,
@@ -23,6 +24,7 @@ pub(super) struct Thing {
     facts: BTreeMap<Text, Fact>,
 }
 
+#[derive(Clone)]
 struct Fact {
     shown: Json,
     /// What is compared, if that is not what is shown.

@@ -128,6 +128,11 @@ def check() -> list[str]:
                 ec[1],
                 0o600,
             ),
+            (
+                "serverAuth",
+                *issue(c, "client", "middle", P256, "-addext", "extendedKeyUsage=clientAuth"),
+                0o600,
+            ),
             ("UTF-16", ec[0].decode().encode("utf-16"), ec[1], 0o600),
             ("can be read by other users", *ec, 0o644),
             ("has expired", expired, ec[1], 0o600),
