@@ -7,7 +7,10 @@
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
 | H43 | Designs were weighed, and none was built |
-| R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Other seeds still fail. The simulator also missed W233 in over 1,000 seeds when it was planted again |
+| R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Two mends of the checks were written, and lost with their branch |
+| R140 | Nothing. A reader should pass over a marker that no entry vouches for, while the parts are full |
+| R141 | [Feeds go by site](../site-labels.md). Counting each replica's feeds was begun, and not finished |
+| R142 | They are the price of [running the request again](../straight-path.md) |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |
 | R85, a feed that names a dropped table | A fix stopped the feed's parts from joining up, and was undone |
@@ -21,6 +24,6 @@ With no script that fails:
 - In [the first run past a billion entries](../large-runs.md), a projection sent its clients away for a second. Two locks that can cause that are mended, and others like them remain.
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
-- `mending_stalls_both_archives` passed twice and failed once on 0.7.0-dev, on a machine whose host took 15% of the time. Neither archive had reported a position after 45 s. It was not traced.
+- `mending_stalls_both_archives` has failed twice on 0.7.0-dev, each time on an overloaded machine. A traced run that passed took about 25 s of the 55 allowed. Both archives had found their loss within 2 s, which is why they report position 0, and both menders were waiting for a checkpoint of an old size. That needs a tile from below the floor, which here is 256 parts of one entry each. Where the time goes within that was not measured.
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
