@@ -15,6 +15,10 @@ const SCENARIO_SEEDS: u64 = 5;
 
 /// Paths that those seeds never reach.
 const UNREACHED: &[&str] = &[
+    // These three need a cut, which no seed makes. `projection/tests/base.rs` rebuilds from one.
+    "base-load-begun",
+    "base-piece-refused",
+    "donor-has-an-earlier-base",
     "batch-waits-at-witnesses",
     "log-hole-left-to-peers",
     "reads-dropped-from-table",
