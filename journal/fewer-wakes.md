@@ -72,3 +72,7 @@ The present rule was derived from the shares above. **It has not been timed itse
 **Not explained:** why the slowest 1% grows with the number of syncs a second. I first blamed the line of writers, but turns that grow with its length, and less patience, did not help. Turns of 12 or 24 gave 8 to 9 ms, which is worth another look.
 The disk took 16,000 writes a second as it was, 18,500 now and 23,000 with the short gap. My guess is that it stalls briefly at such rates, and that one serving thread clears the backlog more slowly than two.
 One sync for the log and the ring would halve those writes, and is the next thing to try.
+
+## Afterwards
+
+The shared wait of lookups was taken out again, because it widened [S96](bugs/S96-answer-outlasts-revoke.md).

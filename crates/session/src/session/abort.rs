@@ -19,7 +19,6 @@ impl Session {
         if let Some(Handover::Doubt) = handover {
             self.untold.note(Fate::InDoubt);
         }
-        error = self.abort_lookups(error).await;
         self.is_in_script = false;
         self.usage.note_error();
         let (mut refused, context) = (self.at_fault.take(), self.context());

@@ -15,7 +15,6 @@ mod cursors;
 mod dump;
 mod early;
 mod footprint;
-mod lookups;
 mod named;
 mod odbc;
 mod pooled;
@@ -103,7 +102,6 @@ pub struct Session {
     untold: Untold,
     /// What the next error is about, unless that is a statement whose result is held.
     at_fault: Option<Refused>,
-    lookups: lookups::Lookups,
     released: Vec<Outcome>,
     /// The last statement's result has not been released.
     is_last_held: bool,
@@ -171,7 +169,6 @@ impl Session {
             usage: Usage::default(),
             untold: Untold::default(),
             at_fault: None,
-            lookups: Default::default(),
             released: Vec::new(),
             is_last_held: false,
             baseline: scopes.baseline(),
@@ -311,9 +308,6 @@ impl Session {
     }
 
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
-        if !call.is_query() || call.locks_rows() {
-            self.release_lookups().await?;
-        }
         self.begin_call(&call)?;
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,
@@ -398,13 +392,11 @@ impl Session {
         if (call.is_write() || call.locks_rows()) && (is_past || !sets_constraints) {
             self.check_writable(is_past)?;
         }
-        let is_apart = !call.is_write() && !call.locks_rows() && (is_alone || is_past);
-        if is_apart && (is_alone || self.settings().request_id.is_empty()) {
-            return Box::pin(self.look_up(call, point, then)).await;
-        }
-        self.release_lookups().await?;
-        if is_apart {
-            return Box::pin(self.read_in_request(call, point)).await;
+        if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
+            return match is_alone || self.settings().request_id.is_empty() {
+                true => Box::pin(self.read(call, point)).await,
+                false => Box::pin(self.read_in_request(call, point)).await,
+            };
         }
         let floor = match self.work.is_none() && self.barrier.is_some() && !call.is_write() {
             true => floor.max(Box::pin(self.floor_for_records(&call)).await?),
@@ -485,7 +477,6 @@ impl Session {
         Standing { is_alone, .. }: Standing,
         past: Option<Arc<Result<Past>>>,
     ) -> (&mut Work, Order) {
-        assert!(self.lookups.is_empty(), "a transaction's results would overtake held ones");
         let is_command = matches!(call.action(), Action::Command(_));
         let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
         let job = Job { barrier: self.barrier.clone(), ..job };
@@ -512,7 +503,6 @@ impl Session {
 
     /// Ends a request: commits the implicit transaction, if there is one.
     pub async fn sync(&mut self) -> Result<()> {
-        self.release_lookups().await?;
         self.at_fault = None;
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
@@ -531,7 +521,6 @@ impl Session {
 
     /// Makes the results that are held final, because the client is waiting for them.
     pub async fn release(&mut self) -> Result<()> {
-        self.release_lookups().await?;
         let earlier = self.released.len();
         if let Some(work) = &mut self.work {
             work.release(&mut self.released).await?;

@@ -6,7 +6,6 @@ mod endings;
 mod fuzz;
 mod labels;
 mod login;
-mod lookups;
 mod memory;
 mod pipelines;
 mod portals;

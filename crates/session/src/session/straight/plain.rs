@@ -36,7 +36,6 @@ impl Session {
             has_lost_savepoint,
             usage,
             at_fault,
-            lookups,
             released,
             is_last_held,
             scopes,
@@ -76,7 +75,6 @@ impl Session {
             && doom.is_none()
             && at_fault.is_none()
             && handover.is_none()
-            && lookups.is_empty()
             && released.is_empty()
             && cursors.is_empty()
             && scopes.are_settled()
