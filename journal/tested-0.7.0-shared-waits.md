@@ -1,6 +1,6 @@
 # A test of shared waits, and of direct sends
 
-A tester, a model, ran the debug build `daybook-lead2` (06:56, when main was at b910f7a9) beside 0.6.0, on one small cluster at a time.
+A tester, a model, ran a debug build made just after b910f7a9 beside 0.6.0, on one small cluster at a time.
 
 ## What failed
 - Twenty lookups that were waiting for their records all left after a `REVOKE` had returned. 0.6.0 lets one leave, and refuses the next. See `held_lookups_outlast_revoke.py`.
