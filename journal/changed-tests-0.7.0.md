@@ -117,3 +117,29 @@ The model that merged the work made these changes. No other has read them.
 | `spent_tries_count_hidden_rows`, `spent_tries_quote_hidden_row` and the control of `failed_keys_fail_soon` | They are narrowed as the review asks: only the `54000` for spent tries passes, and the control accepts none |
 | Two new tests of `readers()` beyond the horizon, in `session` and `cli` | Looser. A feed from position 0 is now expected as `possible`, for [this reason](bugs/W245-feed-of-reused-name-omitted.md). One also requires that a later feed is never listed |
 | `past_description_revives_stale` | It prepares the newer statement and no longer runs it, since that run ends the connection before the older one is reached |
+
+## Sites, events, excuses and the straight path
+
+A tester, a model that wrote none of these changes, read every change to an existing test or check from 848c446e to b910f7a9, and those that came with `daybook excuse`.
+It read them, and ran none. Two are looser, one follows a weaker promise, and one sample is thinner.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `born_lost`, which lets a stream of records of reads end in a gap | **Looser**, in every run with witnesses. A replica that is doubled when the stream opens now counts as lost, and so do the later lives of a replaced process. The gap is still allowed only if no answer relied on that stream, so no answered read may lose its record. A needless gap could now pass in those cases |
+| Five tests in `client_threads/need.rs` | **Looser** by one review, 100 ms, before writers get a thread. That follows a change of design. Three of them skip the first review where they could require that it moves nobody. One is also stricter: a load of 0.7 must move nobody, where it was 0.4 |
+| `lookups_stay_in_the_snapshot_unless_their_table_is_newer`, replaced by three tests | Stricter on answers: twelve changes must leave the lookups in the snapshot, and none may move them. But six cases now require `40001` of a transaction that only reads. That **weakens P12**, and the manual says so. The old case of a `GRANT` on that table is gone, but the simulator still draws grants |
+| The simulator's theme `Prepared` | No rule is looser, and five more counts are required. It takes one SQL seed in five, and all are drawn anew. The other themes keep their 200 seeds, and their 100 with old reads. On a trimmed log they have about 48 where they had 60, so that sample is **thinner** |
+| The simulator's lookups of a policy | Stricter. The allowance for moved lookups, which the last review found too wide, is gone. A reader may still never get `40001` there, so the simulator does not try P12's new exception |
+| `test_zones.py` | Stricter: no check or policy may be shown as NULL, and a check that is saved again must be shown the same. The test of a refused dump became one of a dump that is restored. One small loss: a check from the unnameable forms that can be rewritten after all is now compared in PostgreSQL only in its author's zone |
+| `many_texts_revive_stale` | Stricter. It has six cases where it had one, allows only the end of the connection, and requires one client to be served. It no longer runs the older statement once beforehand |
+| `open.txt` | Stricter. Three scripts must now pass |
+| `refusals.test` | The refusal of `VALID UNTIL` went with the feature's arrival, and `role_limits.rs` tests that |
+| `a_newer_format_is_refused_by_its_version` | As strict. Version 4 is now in use, so it tries 5 |
+| `forks.rs` | As strict. An answer without entries fails the test |
+| `comparison.rs`, `drill.py`, `Lockstep`, `tests/faults` | As strict. The new parameters default to the old behaviour, and `tests/faults/run` has one more run |
+| The simulator's `trees.rs` | As strict. The tree gets the same two kinds of query as before |
+| The models of the log and of the witnesses | As strict: no property or old budget changed. The log's model follows the code's new rule for an unconfirmed replica's answer, and the wrong form of that rule must be found |
+| `witnessed_seeds_log_every_answered_read_once`, and the pinned seeds | As strict. Two new paths are left to the test of excuses, which requires each over five times. Ten seeds are added |
+| The simulator's rule on excuses | New, and it judges every run: no term commits without a quorum or a recorded excuse |
+| `scripts/benchmark number` | Not a test. It confirms a rate after a minute's lead-in at that rate, and fails if no minute meets the limits |
+| The other edits | Only new arguments, constructors and visibility |
