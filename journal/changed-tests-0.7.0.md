@@ -118,14 +118,13 @@ The model that merged the work made these changes. No other has read them.
 | Two new tests of `readers()` beyond the horizon, in `session` and `cli` | Looser. A feed from position 0 is now expected as `possible`, for [this reason](bugs/W245-feed-of-reused-name-omitted.md). One also requires that a later feed is never listed |
 | `past_description_revives_stale` | It prepares the newer statement and no longer runs it, since that run ends the connection before the older one is reached |
 
-## Sites, events, excuses and the straight path
+## Sites, events and the straight path
 
-A tester, a model that wrote none of these changes, read every change to an existing test or check from 848c446e to b910f7a9, and those that came with `daybook excuse`.
-It read them, and ran none. Two are looser, one follows a weaker promise, and one sample is thinner.
+A tester, a model that wrote none of these changes, read every change to an existing test or check from 848c446e to b910f7a9.
+It read them, and ran none. One set of tests is looser, one follows a weaker promise, and one sample is thinner.
 
 | Change | Verdict |
 |---|---|
-| The simulator's `born_lost`, which lets a stream of records of reads end in a gap | **Looser**, in every run with witnesses. A replica that is doubled when the stream opens now counts as lost, and so do the later lives of a replaced process. The gap is still allowed only if no answer relied on that stream, so no answered read may lose its record. A needless gap could now pass in those cases |
 | Five tests in `client_threads/need.rs` | **Looser** by one review, 100 ms, before writers get a thread. That follows a change of design. Three of them skip the first review where they could require that it moves nobody. One is also stricter: a load of 0.7 must move nobody, where it was 0.4 |
 | `lookups_stay_in_the_snapshot_unless_their_table_is_newer`, replaced by three tests | Stricter on answers: twelve changes must leave the lookups in the snapshot, and none may move them. But six cases now require `40001` of a transaction that only reads. That **weakens P12**, and the manual says so. The old case of a `GRANT` on that table is gone, but the simulator still draws grants |
 | The simulator's theme `Prepared` | No rule is looser, and five more counts are required. It takes one SQL seed in five, and all are drawn anew. The other themes keep their 200 seeds, and their 100 with old reads. On a trimmed log they have about 48 where they had 60, so that sample is **thinner** |
@@ -138,8 +137,14 @@ It read them, and ran none. Two are looser, one follows a weaker promise, and on
 | `forks.rs` | As strict. An answer without entries fails the test |
 | `comparison.rs`, `drill.py`, `Lockstep`, `tests/faults` | As strict. The new parameters default to the old behaviour, and `tests/faults/run` has one more run |
 | The simulator's `trees.rs` | As strict. The tree gets the same two kinds of query as before |
+| `scripts/benchmark number` | Not a test. It confirms a rate after a minute's lead-in at that rate, and fails if no minute meets the limits |
+| The other edits | Only new arguments, constructors and visibility |
+
+It also read the changes that come with [`daybook excuse`](excuse.md), which is not in the product. They matter only if its patch is applied.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `born_lost`, which lets a stream of records of reads end in a gap | **Looser**, in every run with witnesses. A replica that is doubled when the stream opens now counts as lost, and so do the later lives of a replaced process. The gap is still allowed only if no answer relied on that stream, so no answered read may lose its record. A needless gap could now pass in those cases |
 | The models of the log and of the witnesses | As strict: no property or old budget changed. The log's model follows the code's new rule for an unconfirmed replica's answer, and the wrong form of that rule must be found |
 | `witnessed_seeds_log_every_answered_read_once`, and the pinned seeds | As strict. Two new paths are left to the test of excuses, which requires each over five times. Ten seeds are added |
 | The simulator's rule on excuses | New, and it judges every run: no term commits without a quorum or a recorded excuse |
-| `scripts/benchmark number` | Not a test. It confirms a rate after a minute's lead-in at that rate, and fails if no minute meets the limits |
-| The other edits | Only new arguments, constructors and visibility |
