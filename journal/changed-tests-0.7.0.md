@@ -120,18 +120,21 @@ The model that merged the work made these changes. No other has read them.
 
 ## Sites, events and the straight path
 
-A tester, a model that wrote none of these changes, read every change to an existing test or check from 848c446e to b910f7a9.
-It read them, and ran none. One set of tests is looser, one follows a weaker promise, and one sample is thinner.
+A tester, a model that wrote none of these changes, read every change to an existing test or check from 848c446e to e55bbed4.
+It read them, and ran none. Two are looser, one follows a weaker promise, and one sample is thinner.
 
 | Change | Verdict |
 |---|---|
+| `UNREACHED` in `sim.rs` | **Looser.** The fixed seeds failed because they reach none of three new paths of a cut's base, and those are now excepted. No older path is. The simulator makes no cut, so those paths meet none of its faults |
 | Five tests in `client_threads/need.rs` | **Looser** by one review, 100 ms, before writers get a thread. That follows a change of design. Three of them skip the first review where they could require that it moves nobody. One is also stricter: a load of 0.7 must move nobody, where it was 0.4 |
 | `lookups_stay_in_the_snapshot_unless_their_table_is_newer`, replaced by three tests | Stricter on answers: twelve changes must leave the lookups in the snapshot, and none may move them. But six cases now require `40001` of a transaction that only reads. That **weakens P12**, and the manual says so. The old case of a `GRANT` on that table is gone, but the simulator still draws grants |
 | The simulator's theme `Prepared` | No rule is looser, and five more counts are required. It takes one SQL seed in five, and all are drawn anew. The other themes keep their 200 seeds, and their 100 with old reads. On a trimmed log they have about 48 where they had 60, so that sample is **thinner** |
 | The simulator's lookups of a policy | Stricter. The allowance for moved lookups, which the last review found too wide, is gone. A reader may still never get `40001` there, so the simulator does not try P12's new exception |
 | `test_zones.py` | Stricter: no check or policy may be shown as NULL, and a check that is saved again must be shown the same. The test of a refused dump became one of a dump that is restored. One small loss: a check from the unnameable forms that can be rewritten after all is now compared in PostgreSQL only in its author's zone |
 | `many_texts_revive_stale` | Stricter. It has six cases where it had one, allows only the end of the connection, and requires one client to be served. It no longer runs the older statement once beforehand |
-| `open.txt` | Stricter. Three scripts must now pass |
+| `open.txt` | Stricter by three scripts that must now pass. It gains the new script of [S96](bugs/S96-answer-outlasts-revoke.md), which may fail only with 1 row of 20 |
+| `wire/tests/wire/lookups.rs` | It came and went with the lookups' shared wait, so no older test is lost |
+| `company_certificate` | New in this range, and later given one more case |
 | `refusals.test` | The refusal of `VALID UNTIL` went with the feature's arrival, and `role_limits.rs` tests that |
 | `a_newer_format_is_refused_by_its_version` | As strict. Version 4 is now in use, so it tries 5 |
 | `forks.rs` | As strict. An answer without entries fails the test |

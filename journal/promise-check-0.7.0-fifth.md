@@ -52,9 +52,10 @@ Since then writers get their own threads later, and background work yields to th
 
 ## The list of promises
 
-[The list](../tests/outside/promises.md) gains P257 to P274, each with its tests. P267 has none, and several have a part with none.
+[The list](../tests/outside/promises.md) gains P257 to P273, each with its tests. P267 has none, and several have a part with none.
 The manual now lets a transaction that only reads get `40001` under a policy that is too new for its snapshot. That weakens P12, and is not among the agreed costs.
 
 ## Not tried
 
+The build predates three changes, up to e55bbed4: the lookups' shared wait was taken out, and the events and the reading of certificates were mended.
 The run used no site labels, events, company certificate, role limits, row security, backup or archive. It did not count how many of the recorded requests took the straight path.
