@@ -14,7 +14,7 @@ python checker.py run/record
 
 ## The runs
 
-The seed was fresh. The second run was meant to trace the first on a quieter machine, with the same seed and no `--verify`. Other work began, so it had a busier one. There was no third.
+The seed was fresh. The second run was meant to trace the first on a quieter machine, with the same seed and no `--verify`. Other work began, so it had a busier one.
 
 | | The check | The trace |
 |---|--:|--:|
@@ -49,6 +49,11 @@ In those spells the median write to the other table rose from under 10 ms to bet
 So the likely cause is a machine that was short of cores, and the trace agrees: with fewer cores to spare, there were ten times as many breaches.
 **That is not proved.** Some cores were idle, 0.6.0 was not run beside it, and 0.6.0 [passed this check](promise-check-0.6.0.md) on a nearly quiet machine.
 Since then writers get their own threads later, and background work yields to them. Neither change is ruled out. P54 to P56 stay unconfirmed for this build until the check runs on a quiet machine.
+
+## A third run
+
+The model that merged the work ran the same seed with nothing else on the machine, to tell starvation from a regression. The host then took 36 to 61% of the cores, so the run settles nothing.
+The cluster made about 11,000 entries a second. It broke the same three rules, 1,234, 237 and 94 times, and no other.
 
 ## The list of promises
 
