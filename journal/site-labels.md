@@ -73,3 +73,8 @@ A busy projection finds a far source late, and then leaves it for the first to a
 
 This build could be run only at a load of over 250, where it carried 500 to 770 entries a second, with four feeds across regions and 3,600 to 5,900 bytes for each entry. The replicas' pings do not fall with the rate, so that cannot be compared.
 **Half of 0.6.0's bytes has not been shown.** Both builds need a quiet machine.
+
+## A run with twelve projections
+
+`runner.py --regions --faults regions go_home --seconds 0 --durations 12` ran once on a debug build of a78f7832, beside other tests. It failed `catch-up` in 4 of 36 cases: the three that it printed took 1.2 to 1.5 s after a region returned, against a bound of about 1.0.
+No other rule in the last 25 lines of its output was broken, and those include the answers and their order. The lines above them were not kept. It was not traced.
