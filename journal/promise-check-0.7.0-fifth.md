@@ -48,12 +48,17 @@ In those spells the median write to the other table rose from under 10 ms to bet
 
 So the likely cause is a machine that was short of cores, and the trace agrees: with fewer cores to spare, there were ten times as many breaches.
 **That is not proved.** Some cores were idle, 0.6.0 was not run beside it, and 0.6.0 [passed this check](promise-check-0.6.0.md) on a nearly quiet machine.
-Since then writers get their own threads later, and background work yields to them. Neither change is ruled out. P54 to P56 stay unconfirmed for this build until the check runs on a quiet machine.
+Since then writers get their own threads later, and background work yields to them. Neither change is ruled out.
 
 ## A third run
 
 The model that merged the work ran the same seed with nothing else on the machine, to tell starvation from a regression. The host then took 36 to 61% of the cores, so the run settles nothing.
 The cluster made about 11,000 entries a second. It broke the same three rules, 1,234, 237 and 94 times, and no other.
+
+## After the last change to the code
+
+The same model ran the check on a release build of 62454da7, with the fresh seed 2449831264, no `--verify`, and nothing else on the machine. The host took up to 28% of the cores.
+**Every rule held,** over 1,377,368 entries. The longest write took 1.98 s. That fits starvation as the cause of the three failed runs, but one pass does not prove it.
 
 ## The list of promises
 
