@@ -17,7 +17,7 @@ pub struct VirtualTable {
     pub id: u32,
     pub parameters: Vec<Type>,
     pub columns: Vec<(String, Type)>,
-    /// The rows come sorted by these integer columns.
+    /// The rows come sorted by these integer columns. The first is a position in the log.
     pub ordered_by: &'static [usize],
 }
 

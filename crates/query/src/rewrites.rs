@@ -8,6 +8,7 @@ use std::cell::Cell;
 pub enum Rewrite {
     SharedRows,
     SharedGroups,
+    SettledCondition,
     PushedFilter,
     UnnestedSubquery,
     ImpliedKey,
@@ -23,6 +24,7 @@ pub enum Rewrite {
     DeferredDecoding,
     SkippedSort,
     TopWalk,
+    NewestRows,
     FirstPage,
     RunningTotals,
 }
@@ -36,6 +38,7 @@ impl Rewrite {
     pub const ALL: [Self; Self::RunningTotals as usize + 1] = [
         Self::SharedRows,
         Self::SharedGroups,
+        Self::SettledCondition,
         Self::PushedFilter,
         Self::UnnestedSubquery,
         Self::ImpliedKey,
@@ -51,6 +54,7 @@ impl Rewrite {
         Self::DeferredDecoding,
         Self::SkippedSort,
         Self::TopWalk,
+        Self::NewestRows,
         Self::FirstPage,
         Self::RunningTotals,
     ];

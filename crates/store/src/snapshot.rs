@@ -67,6 +67,14 @@ impl Snapshot {
         })
     }
 
+    /// The last position before each of the store's runs and segments, the newest first. A history
+    /// within two of these reads only what is between them. They differ between projections.
+    pub fn ends_of_runs(&self) -> impl Iterator<Item = Position> {
+        let segments = self.view.segments(self.window()).rev().map(|it| it.first);
+        let runs = self.view.runs(self.window()).rev().map(|it| it.meta.span.first);
+        segments.chain(runs).map(Position::previous)
+    }
+
     fn tail_sample(&self, range: &KeyRange) -> impl Iterator<Item = (&[u8], u64)> {
         self.view.segments(self.window()).flat_map(|segment| segment.sample(range, self.position))
     }

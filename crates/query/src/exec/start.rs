@@ -17,7 +17,7 @@ pub(crate) struct StartCache(OnceLock<Box<boxcar::Vec<(TableSlots, Position)>>>)
 
 impl Scan {
     /// Its versions up to this position are `initial` rows. The origin if it has none.
-    pub(super) fn start(&self, env: &Env) -> Result<Position> {
+    pub(crate) fn start(&self, env: &Env) -> Result<Position> {
         let Versions::History(start) = &self.versions else { return Ok(Position::ORIGIN) };
         let known = env.starts.0.get_or_init(Box::default);
         if let Some((_, (_, start))) = known.iter().find(|(_, it)| it.0 == self.slots) {

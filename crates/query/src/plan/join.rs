@@ -6,6 +6,7 @@ use super::defer::deferred;
 use super::implied::{asked_of_one, bring_out_keys};
 use super::join_order::{Access, Choice, Edge, Graph, Relation, is_key_of};
 use super::scan::scan_step;
+use super::settled::{never_run, rejects_all};
 use super::sound::sound_in;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
@@ -19,10 +20,24 @@ const SAMPLING_COST: f64 = 20e6;
 /// A join on disk that is to give no more rows than this looks each up, rather than sort them all.
 const MOST_LOOKED_UP_ROWS: usize = 1_000_000;
 
+impl Member {
+    fn draws(&self) -> bool {
+        self.node.draws() || self.on.iter().any(Expr::is_volatile)
+    }
+}
+
 impl Planner<'_> {
     pub(super) fn join(self, mut join: Join, mut wanted: Wanted) -> Result<Step> {
         join.filter.append(&mut wanted.filter);
-        let Join { mut members, mut filter } = self.flatten(join)?;
+        let join = self.flatten(join)?;
+        let is_empty = self.env.is_some()
+            && rejects_all(&join.filter)
+            && !join.members.iter().any(Member::draws);
+        let step = self.flat_join(join, wanted)?;
+        Ok(if is_empty { never_run(step) } else { step })
+    }
+
+    fn flat_join(self, Join { mut members, mut filter }: Join, wanted: Wanted) -> Result<Step> {
         let filled: Vec<_> = members.iter().map(|member| member.node.filled()).collect();
         let varying = filled.iter().flatten().copied().collect();
         match members.as_slice() {
@@ -72,8 +87,8 @@ impl Planner<'_> {
         ordered: bool,
     ) -> Result<Graph> {
         let mut relations = Vec::<Relation>::new();
-        let draws = |it: &Member| it.node.draws() || it.on.iter().any(Expr::is_volatile);
-        let sound = if members.iter().any(draws) { Slots::new() } else { sound_in(&members) };
+        let sound =
+            if members.iter().any(Member::draws) { Slots::new() } else { sound_in(&members) };
         for (index, Member { node, kind, on, ordinal }) in members.into_iter().enumerate() {
             let ordered = match kind {
                 JoinKind::Inner | JoinKind::Left => ordered,

@@ -12,8 +12,10 @@ mod join;
 mod join_order;
 mod listed;
 mod loose;
+mod newest;
 mod path;
 mod scan;
+mod settled;
 mod shape;
 mod sound;
 mod span;
@@ -123,6 +125,9 @@ impl<'a> Planner<'a> {
         daybook_memory::check()?;
         daybook_value::interrupt::check()?;
         self.env.map_or(Ok(()), |env| env.check_time(0))?;
+        if matches!(node, Node::Scan(_) | Node::Generate(_)) {
+            self.keep_newest(&node, &mut wanted)?;
+        }
         with_stack(|| match node {
             Node::Scan(scan) => self.scan(scan, wanted),
             Node::Generate(generator) => self.generate(generator, wanted),

@@ -1,5 +1,6 @@
 //! Choosing how to read one table.
 
+use daybook_store::Reader;
 use daybook_value::Result;
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -24,6 +25,10 @@ const LEAST_SPANNED_COST: f64 = 2.0 * cost::SEEK;
 
 /// Runs are read whole, so even a short span costs about this share of the table.
 const RUN_SHARE: f64 = 0.05;
+
+/// An index's live entries are counted up to this many, if the plan seems to cost more than that.
+const FEW_LIVE: u32 = 1000;
+const LEAST_COUNTED_COST: f64 = 2.0 * FEW_LIVE as f64 * cost::GET;
 
 /// What reading a path is likely to take.
 #[derive(Clone, Copy)]
@@ -51,7 +56,7 @@ impl<'a> Planner<'a> {
         if let Versions::Diff(ends) = &mut scan.versions {
             self.fold(ends.iter_mut());
         }
-        let mut best: Option<(f64, f64, Path)> = None;
+        let (mut best, mut indexes): (Option<(f64, f64, Path)>, _) = (None, Vec::new());
         for mut path in
             paths(&scan, &wanted.filter).chain(self.either_paths(&scan, &wanted.filter)?)
         {
@@ -82,6 +87,9 @@ impl<'a> Planner<'a> {
                 cost = cost.min(path_cost(&scan, &path, first as f64, 1.0));
             }
             let is_point = path.is_unique && path.index.is_none();
+            if self.env.is_some() && path.index.is_some() && versions > FEW_LIVE as f64 {
+                indexes.push((versions, path.clone()));
+            }
             if best.as_ref().is_none_or(|(least, ..)| cost < *least) {
                 best = Some((cost, versions, path));
             }
@@ -89,7 +97,17 @@ impl<'a> Planner<'a> {
                 break;
             }
         }
-        let (cost, versions, path) = best.expect("the table's own key is always a path");
+        let (mut cost, mut versions, mut path) =
+            best.expect("the table's own key is always a path");
+        for (passed, index) in indexes {
+            // The count must cost no more than the scan that it may spare, even the first time.
+            if cost > LEAST_COUNTED_COST.max(passed * cost::SCAN / 2.0)
+                && let Some(live) = self.few_live(&scan, &index)
+            {
+                (cost, versions) = (path_cost(&scan, &index, live, 1.0), live);
+                path = index;
+            }
+        }
         let top = wanted.top.map(|top| (top, wanted.filter.clone()));
         let mut step = scan_step(scan, path, wanted.filter, &wanted.slots, versions, cost);
         if let Some((top, filter)) = top.filter(|_| Rewrite::TopWalk.is_on()) {
@@ -101,6 +119,23 @@ impl<'a> Planner<'a> {
             scan.rescan = Rescan::of(scan, step.cost);
         }
         Ok(step)
+    }
+
+    /// How many live entries an index's path has, if they are few. An estimate counts versions, so
+    /// it takes an index of waiting rows to be as large as all that ever passed through it.
+    fn few_live(self, scan: &Scan, path: &Path) -> Option<f64> {
+        let is_known = scan.versions == Versions::Live && slots_of(path.exprs()).is_empty();
+        let env = self.env.filter(|_| is_known)?;
+        let [range] = path.ranges(&[], env).ok()?.try_into().ok()?;
+        // A snapshot's reads are not noted, so this one cannot cause a transaction a conflict.
+        let reader = scan.reader(env);
+        let mut entries = reader.snapshot_at(reader.position()).ok()?.scan(&range).ok()?;
+        for live in 0..FEW_LIVE {
+            if entries.next().ok()?.is_none() {
+                return Some(f64::from(live.max(1)));
+            }
+        }
+        None
     }
 
     /// Adds conditions that the scan's policies imply, for a path to use. The scan still tests those.

@@ -11,7 +11,7 @@ use super::scan::{Reach, scan_step};
 use super::{Op, Path, Planner, Step, cost};
 use crate::exec::ScanPlan;
 use crate::tree::{Grouping, Scan, SortKey, Versions};
-use crate::{Expr, Slots};
+use crate::{Expr, Slot, Slots};
 
 /// More rows than this are not worth holding, or finding on one thread.
 pub(crate) const MOST_TOP_ROWS: u64 = 10_000;
@@ -68,6 +68,15 @@ impl Top {
             numbers,
             takes_any: true,
         })
+    }
+
+    /// If the rows with the greatest values of one slot are all that is wanted: it, and how many.
+    pub(super) fn greatest_of(&self) -> Option<(Slot, i64)> {
+        let [order] = &self.orders[..] else { return None };
+        let slot = order.first().filter(|key| key.descending)?.expr.as_slot()?;
+        let [offset, count] = self.numbers.each_ref().map(Expr::as_const);
+        let offset = offset.map(|it| it.as_int().unwrap_or(0)).filter(|&it| it >= 0)?;
+        Some((slot, count?.as_int().filter(|&it| it > 0)?.checked_add(offset)?))
     }
 
     fn rows(&self) -> f64 {

@@ -3,6 +3,7 @@
 use daybook_value::Result;
 
 use super::Planner;
+use super::settled::settled;
 use crate::expr::{SubqueryKind, defer};
 use crate::tree::{Join, JoinKind, Member, Node};
 use crate::{Comparison, Expr, Rewrite, Slot, Subquery};
@@ -61,6 +62,7 @@ impl Planner<'_> {
 
     fn add_condition(self, mut condition: Expr, flat: &mut Join) -> Result<()> {
         self.fold([&mut condition]);
+        let condition = settled(condition);
         let (kind, tested) = match &condition {
             Expr::Not(inner) => (JoinKind::Anti, &**inner),
             other => (JoinKind::Semi, other),

@@ -50,6 +50,18 @@ const CASES: &[(&str, &str)] = &[
     ("rx WHERE {id > 10.5 AND id < 20.5}", "Key Range"),
     ("rx WHERE {id >= -2.5 AND id <= 1.4}", "Key Range"),
     ("rx WHERE {id = 7.0}", "Key Range"),
+    (
+        "rx WHERE {(7 IS NULL OR patient = 8) AND (NULL::int IS NULL OR id = NULL)}",
+        "using rx_patient",
+    ),
+    ("rx WHERE 1 / (id - 5) > 0 AND {patient > 0 AND 1 = 0}", "Limit"),
+    ("few, fill WHERE {qty < k AND NULL}", "Limit"),
+    ("rx WHERE {id > 89000 OR id = 89000 AND patient > 5} ORDER BY id LIMIT 5", "id >= 89000"),
+    (
+        "rx WHERE {day < '2001-01-01' OR day = '2001-01-01' AND id < 3300} ORDER BY day DESC, id DESC LIMIT 20",
+        "day <= ",
+    ),
+    ("rx WHERE {id > 89990 OR id >= 89980 AND patient > 9000 OR id > NULL}", "Key Range"),
     ("rx WHERE {id > 89990.0 AND id < 1e30}", "Key Range"),
     ("few LEFT JOIN rx ON {day >= at AND day < at + INTERVAL '2 days'}", "using rx_day"),
     ("few JOIN rx ON {rx.id BETWEEN k - 1 AND k + 1}", "Key Range"),

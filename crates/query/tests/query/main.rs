@@ -8,6 +8,7 @@ mod failures;
 mod hidden_rows;
 mod limits;
 mod nesting;
+mod newest;
 mod plans;
 mod postgres;
 mod random;

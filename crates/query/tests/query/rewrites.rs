@@ -12,7 +12,7 @@ use crate::distorted::Distorted;
 use crate::random::{Generator, TABLES, seeds};
 
 /// `@` stands for a table or a random query, `#` for a column of integers, and `?` for a digit.
-const FORMS: [&str; 12] = [
+const FORMS: [&str; 15] = [
     "SELECT * FROM @ x",
     "SELECT x.a, y.c FROM @ x JOIN @ y ON x.# IS NOT DISTINCT FROM y.#",
     "SELECT x.a, y.c FROM @ x, @ y WHERE x.a = y.a AND x.b = ? OR x.a = y.a AND x.# < ?",
@@ -21,6 +21,9 @@ const FORMS: [&str; 12] = [
     "SELECT * FROM @ x JOIN @ y ON x.# = y.# ORDER BY x.a LIMIT 1 + ?",
     "SELECT a, sum(b) OVER (ORDER BY a) FROM @ x ORDER BY a LIMIT 1 + ?",
     "SELECT * FROM @ x ORDER BY # DESC LIMIT 1 + ?",
+    "SELECT * FROM @ x WHERE a > ? OR # = ? AND b > ? OR a = ? ORDER BY a, b LIMIT 1 + ?",
+    "SELECT * FROM @ x WHERE (? < 3 OR # <= ?) AND (nullif(?, 2) < 9 AND ? > 1 OR # = ?)",
+    "SELECT x.a, y.b FROM @ x JOIN @ y ON (y.a > x.# OR y.a = x.a AND y.b > ?) AND ? > 0",
     "SELECT #, sum(d::float8 / 3) FROM @ x GROUP BY 1",
     "SELECT a, (SELECT count(*) FROM @ y WHERE y.d = x.d GROUP BY x.#) FROM @ x",
     "SELECT * FROM @ x JOIN LATERAL (SELECT a, c, count(*) FROM @ y GROUP BY a, c, x.#) g USING (a)",
@@ -70,6 +73,8 @@ fn query(database: &Database, random: &mut ChaCha8Rng) -> String {
 fn no_rewrite_changes_a_row_or_its_place() {
     let (database, seeds) = (Database::new(TABLES), seeds(600));
     let mut counts = BTreeMap::from(Rewrite::ALL.map(|rewrite| (rewrite, 0)));
+    // It needs a history, and `newest.rs` tries it in the same way.
+    counts.remove(&Rewrite::NewestRows);
     let mut with_rows = 0;
     for seed in seeds.clone() {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);

@@ -143,11 +143,20 @@ impl Reader for Transaction {
     }
 
     fn history(&self, range: &KeyRange) -> Result<Box<dyn Cursor>> {
+        self.history_within(range, Position::ORIGIN, self.position())
+    }
+
+    fn history_within(
+        &self,
+        range: &KeyRange,
+        after: Position,
+        through: Position,
+    ) -> Result<Box<dyn Cursor>> {
         self.record(range, None);
         // What history shows also depends on the horizon.
         self.reads.lock().add_key(daybook_format::key::HORIZON, ReadKind::Whole);
         self.check_retained(self.position())?;
-        self.snapshot.history(range)
+        self.snapshot.history_within(range, after, through)
     }
 
     /// Not recorded: no later entry can change it.
