@@ -15,7 +15,7 @@ async fn value(cluster: &Cluster, sql: &str) -> String {
 }
 
 /// Returns the position that the backup reaches, which covers all that was acknowledged before.
-async fn back_up(cluster: &Cluster, acknowledged: &Record) -> u64 {
+pub async fn back_up(cluster: &Cluster, acknowledged: &Record) -> u64 {
     let said = cluster.run("backup --to saved").await;
     let reached = said.split_once("reaches position ").unwrap().1.lines().next().unwrap();
     let reached = reached.parse().unwrap();

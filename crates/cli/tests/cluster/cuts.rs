@@ -19,7 +19,8 @@ use daybook_proof::{Checkpoint, Entries, EntriesError, Kept, Name, NoteKey, Publ
 use daybook_store::{BaseSizes, BaseWriter, Options, Reader, Store};
 
 use crate::archives::{await_archived, files, keep_keys};
-use crate::harness::{Cluster, until};
+use crate::backups::back_up;
+use crate::harness::{Cluster, Record, Signal, until};
 use crate::snapshots::take_snapshot;
 use crate::trimming::{LOGS, await_floors, come_back_empty, fill, move_folder};
 
@@ -297,8 +298,12 @@ async fn a_cut_archive_has_nothing_expired_and_gives_a_cluster_every_retained_an
     come_back_empty(&mut cluster, &["proj1", "proj2"]).await;
     assert!(answers(&cluster, "proj2", positions).await == expected);
     take_snapshot(&cluster).await;
-    cluster.run("backup --to saved").await;
-    cluster.kill_everything().await;
+    // A batch of records of reads can commit at any moment. So each copy is made after those that
+    // are checked against it: the projection, then the backup, then the archives.
+    cluster.signal("proj2", Signal::KILL).await;
+    let saved = back_up(&cluster, &Record::default()).await;
+    await_archived(&cluster).await;
+    cluster.kill_the_rest(&["proj2"]).await;
     assert_eq!(marks_in(&store_contents(&cluster.dir().join("proj2"))), STAYING);
     cluster.run("verify --data daybook-data/log2 --keys safe --checkpoint early.txt").await;
     cluster.run("verify --data daybook-data/proj2 --keys safe --log saved").await;
@@ -306,7 +311,8 @@ async fn a_cut_archive_has_nothing_expired_and_gives_a_cluster_every_retained_an
         assert_eq!(marks_in(&archive_contents(&cluster, place)), STAYING);
         cluster.run(&format!("verify --data {place} --keys safe --checkpoint early.txt")).await;
         let restore = format!(
-            "restore --from {place} --keys safe --dir from-{place} --logs 1 --projections 1"
+            "restore --from {place} --keys safe --dir from-{place} --logs 1 --projections 1 \
+             --position {saved}"
         );
         assert!(cluster.run(&restore).await.contains(&format!("started from the {start}")));
         cluster.run(&format!("verify --data from-{place}/proj1 --keys safe --log three")).await;

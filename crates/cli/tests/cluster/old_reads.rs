@@ -126,8 +126,10 @@ async fn records_are_the_same_from_the_stores_the_log_the_archives_and_a_restore
     move_folder(&cluster, "two-away", "two");
     assert_same(&cluster, "proj2").await;
 
+    // It ends first, since a batch of records could otherwise reach it and not the archive.
+    cluster.signal("proj2", Signal::KILL).await;
     await_archived(&cluster).await;
-    cluster.kill_everything().await;
+    cluster.kill_the_rest(&["proj2"]).await;
     cluster.run("receipt verify readers.json --keys safe --log one").await;
     cluster.run("verify --data daybook-data/proj2 --log one --keys safe").await;
     fs::remove_dir_all(cluster.dir()).unwrap();

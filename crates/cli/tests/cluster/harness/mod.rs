@@ -204,9 +204,16 @@ impl Cluster {
 
     /// SIGKILL to every node and to `up`, all at once.
     pub async fn kill_everything(&mut self) {
+        self.kill_the_rest(&[]).await;
+    }
+
+    /// The same, where the nodes in `ended` have been killed already.
+    pub async fn kill_the_rest(&mut self, ended: &[&str]) {
         let mut pids = Vec::new();
-        for member in &self.config().roster.node {
-            pids.push(self.pid(&member.name.to_string()).await);
+        let config = self.config();
+        let names = config.roster.node.iter().map(|member| member.name.to_string());
+        for name in names.filter(|name| !ended.contains(&name.as_str())) {
+            pids.push(self.pid(&name).await);
         }
         end_all(&pids, Signal::KILL).await;
         for child in &mut self.children {
