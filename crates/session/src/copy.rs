@@ -279,6 +279,11 @@ impl CopyOut {
         self.rows.layout().columns.len()
     }
 
+    /// See [`RowStream::permit`].
+    pub fn permit(&self) -> Option<&crate::Permit> {
+        self.rows.permit()
+    }
+
     /// See [`RowStream::overdue`].
     pub async fn overdue(&mut self) -> SqlError {
         self.rows.overdue().await

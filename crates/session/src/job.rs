@@ -37,6 +37,8 @@ pub struct Job {
     pub now: Timestamp,
     /// When its transaction began. That is what `now()` gives a policy, whatever position is read.
     pub began: Timestamp,
+    /// When its statement began. Any privileges that it goes by are no older.
+    pub started: daybook_runtime::Instant,
     /// No other job of the session has it.
     pub number: u64,
     /// What `pg_stat_activity` had when the statement first read it. It may run again.

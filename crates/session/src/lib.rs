@@ -78,7 +78,7 @@ pub use holdings::Claim;
 pub use login::Login;
 pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};
 pub use pass::Pass;
-pub use permit::{Permit, UNCHECKED_BYTES};
+pub use permit::{Denial, OwnChange, Permit, UNCHECKED_BYTES};
 pub use pool::Share;
 pub use position::{Reported, TrueAt};
 pub use script::{has_copy, lacks_commit};

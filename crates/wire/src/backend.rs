@@ -76,13 +76,12 @@ impl Messages {
         self.0.drain(part);
     }
 
-    /// That of each message.
-    pub fn tags(&self) -> impl Iterator<Item = u8> {
-        let mut rest = self.bytes();
+    /// Where each message starts and its tag, beginning with the one at `next`.
+    pub fn starts_from(&self, mut next: usize) -> impl Iterator<Item = (usize, u8)> {
         std::iter::from_fn(move || {
-            let (&tag, sized) = rest.split_first()?;
-            rest = &sized[u32::from_be_bytes(*sized.first_chunk()?) as usize..];
-            Some(tag)
+            let (start, (&tag, sized)) = (next, self.0[next..].split_first()?);
+            next += 1 + u32::from_be_bytes(*sized.first_chunk()?) as usize;
+            Some((start, tag))
         })
     }
 

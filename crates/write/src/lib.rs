@@ -38,7 +38,7 @@ pub use plan::{Plan, is_insert, is_write, not_for_parts};
 pub use retention::{decode_hold, horizon as stored_horizon};
 pub use run::{Execution, Moved, Outcome};
 pub use sweep::Leftovers;
-pub use wait_budget::{Cause, WaitBudget};
+pub use wait_budget::{Cause, NextStatement, WaitBudget};
 pub use writer::{Builder, FollowUp, SettingCheck, Stopped, Writer};
 
 /// The one volatile function that never waits, and gives a later run the same values.

@@ -4,6 +4,7 @@
 
 mod broad;
 mod grounds;
+mod leaving;
 mod monotone;
 mod needs;
 mod widening;
@@ -18,6 +19,7 @@ use daybook_format::Position;
 use daybook_lock::Mutex;
 use daybook_projection::ReadAt;
 use daybook_query::Bound;
+use daybook_runtime::Instant;
 use daybook_value::{Result, SqlError, SqlState};
 
 pub(crate) use self::broad::{check_no_grant_lost, check_nothing_lost, check_same_roles};
@@ -25,6 +27,8 @@ pub(crate) use self::grounds::{
     Ground, Grounds, Judge, cells_of_policies, grounds_of_table, view_in,
 };
 use self::grounds::{ViewUse, grounds_of};
+use self::leaving::Expiry;
+pub use self::leaving::{Denial, OwnChange};
 pub use self::needs::Needs;
 use crate::caller::{Caller, Cancel};
 use crate::job::Job;
@@ -50,6 +54,11 @@ pub struct Permit {
     standing: Option<Arc<Standing>>,
     /// The entry of its transaction, if that changed the catalog.
     committed_by: Option<Position>,
+    /// The number of its statement's job.
+    job: u64,
+    /// When that statement began.
+    began: Instant,
+    expiry: Option<Expiry>,
 }
 
 /// How things stood when a statement began, and what it has come upon since.
@@ -118,8 +127,12 @@ impl Permit {
 
     /// For a stored answer that `today` has allowed. An older record does not say what it relied on.
     pub(crate) fn of_repeat(job: &Job, found: Option<Found>, today: &Arc<Catalog>) -> Self {
-        let needs = Arc::new(Needs { shows_more: true, ..Needs::default() });
-        Self::new(job, &needs, [today; 2], found)
+        Self::new(job, &Needs::unknown(), [today; 2], found)
+    }
+
+    /// For an error that has just been met, and may quote anything that its role could read.
+    pub(crate) fn of_error(job: &Job, catalogs: [&Arc<Catalog>; 2]) -> Self {
+        Self { began: Instant::now(), ..Self::new(job, &Needs::unknown(), catalogs, None) }
     }
 
     fn new(
@@ -145,6 +158,9 @@ impl Permit {
             allowed_at: committed.unwrap_or(today).version(),
             standing,
             committed_by: None,
+            job: job.number,
+            began: job.started,
+            expiry: None,
         }
     }
 
@@ -203,15 +219,10 @@ impl Permit {
 
     /// Like any read, it waits if this projection has not heard from the log lately.
     pub(crate) async fn check(&self) -> Result<()> {
-        self.caller.unless_canceled(self.check_uncanceled()).await
-    }
-
-    /// The same for rows whose statement has ended, which no cancel can reach.
-    pub async fn check_uncanceled(&self) -> Result<()> {
         let (shared, floor) =
             (&self.caller.engine.0, self.committed_by.unwrap_or(Position::ORIGIN));
         let read = |left| shared.projection.read(ReadAt::AtLeast(floor), left);
-        let snapshot = self.caller.ask(Cancel::Ignored, read).await?;
+        let snapshot = self.caller.ask(Cancel::Ends, read).await?;
         self.check_by(&*shared.catalogs.of(&snapshot)?)
     }
 

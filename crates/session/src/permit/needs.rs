@@ -42,6 +42,11 @@ impl Needs {
         })
     }
 
+    /// For an answer that has no plan at hand.
+    pub(super) fn unknown() -> Arc<Self> {
+        Arc::new(Self { shows_more: true, ..Self::default() })
+    }
+
     /// Whether no new row of a lookup, and no new membership, can make its policies or views hide a row.
     pub(crate) fn only_widens(&self) -> bool {
         !self.shows_more && *self.only_widens.get_or_init(|| only_widen(&self.bound))

@@ -5,16 +5,23 @@ use daybook_value::{SqlError, SqlState};
 
 use super::straight::Handover;
 use super::{Session, TransactionStatus};
+use crate::Permit;
 use crate::errors::{ends_transaction, is_transient};
 use crate::fate::{Fate, Replaces};
 use crate::settings::Scopes;
 use crate::transaction::Work;
-use crate::witness::Refused;
+use crate::witness::{Refused, may_quote_value};
 
 impl Session {
     /// Fails the transaction, and returns the error to show. That may be another: an earlier
     /// statement can turn out to have failed first.
-    pub async fn abort(&mut self, mut error: SqlError) -> SqlError {
+    pub async fn abort(&mut self, error: SqlError) -> SqlError {
+        self.abort_for_output(error).await.0
+    }
+
+    /// The same, with the permits that the error needs in order to leave, if it may quote a row.
+    pub async fn abort_for_output(&mut self, mut error: SqlError) -> (SqlError, Vec<Permit>) {
+        let mut permits = Vec::from_iter(self.error_permit.take());
         let handover = self.handover.take();
         if let Some(Handover::Doubt) = handover {
             self.untold.note(Fate::InDoubt);
@@ -29,6 +36,7 @@ impl Session {
         if let Some(work) = &mut self.work {
             let aborted = Box::pin(work.abort(error, &mut self.released)).await;
             error = aborted.error;
+            permits.extend(aborted.permit);
             if aborted.fate != Fate::Unwritten {
                 self.untold.note(aborted.fate);
             }
@@ -88,7 +96,9 @@ impl Session {
         }
         self.forget_cancel();
         self.renew_wait_limit();
-        fate.qualify(error)
+        let error = fate.qualify(error);
+        permits.retain(|_| may_quote_value(&error));
+        (error, permits)
     }
 
     /// That of the commits whose answers are in this part, until [`Session::note_told`].

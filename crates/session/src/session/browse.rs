@@ -127,7 +127,9 @@ impl Session {
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
         let rows = self.start_rows(Call { only_looks: true, ..call }, Then::Sync).await?;
-        self.wait_for_records().await?;
-        Ok(rows)
+        match self.clear_output(rows.permit().as_slice(), false).await? {
+            Some(denial) => Err(denial.error),
+            None => Ok(rows),
+        }
     }
 }

@@ -19,7 +19,9 @@ use crate::statement::Action;
 use crate::syntax::{Command, Hold};
 use crate::transaction::Work;
 use crate::witness::Refused;
-use crate::{Call, Claim, CopyEncoder, CopyOut, Outcome, Reply, RowStream, Statement, Tag, TrueAt};
+use crate::{
+    Call, Claim, CopyEncoder, CopyOut, Outcome, Permit, Reply, RowStream, Statement, Tag, TrueAt,
+};
 
 const MAX_CURSORS: usize = 100;
 const UNCOUNTED_ARGUMENT_BYTES: usize = 1024;
@@ -123,7 +125,7 @@ impl Session {
 
     /// Call when the client comes back for such rows. An error is then their query's.
     pub fn take_up(&mut self, rows: &RowStream) {
-        self.at_fault = self.prepare_to_fetch(rows);
+        (self.at_fault, self.error_permit) = (self.prepare_to_fetch(rows), rows.permit().cloned());
     }
 
     fn prepare_to_fetch(&self, rows: &RowStream) -> Option<Refused> {
@@ -234,6 +236,15 @@ impl Session {
         self.confirm_rows(skipped).await
     }
 
+    /// Call when rows with this permit have been dropped unsent. Their cursor would go on past them.
+    pub fn note_withheld(&mut self, permit: &Permit) {
+        let has_lost = |it: &Cursor| it.rows.permit().is_some_and(|it| it.is_shared_with(permit));
+        let lost = self.cursors.iter().find(|(_, cursor)| has_lost(cursor));
+        if let Some(name) = lost.map(|(name, _)| name.clone()) {
+            self.fail_cursor(&name);
+        }
+    }
+
     fn fail_cursor(&mut self, name: &str) {
         let Some(cursor) = self.cursors.get_mut(name).filter(|it| it.is_drivers) else {
             return self.close_cursor(name);
@@ -259,6 +270,7 @@ impl Session {
         self.cursors.values_mut().for_each(|cursor| cursor.rows.return_collected());
         self.at_fault = self.cursors.get(name).and_then(|it| self.prepare_to_fetch(&it.rows));
         if let Some(cursor) = self.cursors.get(name) {
+            self.error_permit = cursor.rows.permit().cloned();
             self.confirm_part(cursor.number, count)?;
         }
         let cursor = self.cursors.get_mut(name).filter(|cursor| !cursor.has_failed);

@@ -61,7 +61,7 @@ use crate::statement::Action;
 use crate::syntax::Command;
 use crate::transaction::{Added, Order, Work};
 use crate::witness::Refused;
-use crate::{Call, CancelKey, Interrupter, Outcome, Reply, RowStream, TrueAt};
+use crate::{Call, CancelKey, Interrupter, Outcome, OwnChange, Permit, Reply, RowStream, TrueAt};
 
 /// What the client has asked for after a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +102,9 @@ pub struct Session {
     untold: Untold,
     /// What the next error is about, unless that is a statement whose result is held.
     at_fault: Option<Refused>,
+    /// For the rows that the next error may quote, if those are a cursor's or a lone query's.
+    error_permit: Option<Permit>,
+    own_change: Option<Box<OwnChange>>,
     released: Vec<Outcome>,
     /// The last statement's result has not been released.
     is_last_held: bool,
@@ -169,6 +172,8 @@ impl Session {
             usage: Usage::default(),
             untold: Untold::default(),
             at_fault: None,
+            error_permit: None,
+            own_change: None,
             released: Vec::new(),
             is_last_held: false,
             baseline: scopes.baseline(),
@@ -324,6 +329,7 @@ impl Session {
         self.note_told(Replaces::Statement);
         self.caller().activity.lock().begin(call);
         self.at_fault.take_if(|refused| matches!(refused, Refused::Call(_)));
+        self.error_permit = None;
         if !call.is_query() || call.locks_rows() {
             self.caller().check_role_now()?;
         }
@@ -364,6 +370,9 @@ impl Session {
         }
         if matches!(reply, Err(_) | Ok(Reply::Streaming(_))) {
             self.at_fault = Some(Refused::Call(call));
+        }
+        if let Ok(Reply::Streaming(rows)) = &reply {
+            self.error_permit = rows.permit().cloned();
         }
         reply
     }
@@ -503,7 +512,7 @@ impl Session {
 
     /// Ends a request: commits the implicit transaction, if there is one.
     pub async fn sync(&mut self) -> Result<()> {
-        self.at_fault = None;
+        (self.at_fault, self.error_permit) = (None, None);
         match (self.status, &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
             (TransactionStatus::Idle, None) => {
@@ -557,6 +566,11 @@ impl Session {
         self.released.drain(..)
     }
 
+    /// What the last commit has taken away, if anything. Call it once its results have been taken.
+    pub fn take_own_change(&mut self) -> Option<Box<OwnChange>> {
+        self.own_change.take()
+    }
+
     async fn commit(&mut self) -> Result<()> {
         self.usage.check_locals_were_used()?;
         // A commit that fails still ends the block.
@@ -565,6 +579,7 @@ impl Session {
             self.ending = Some(status);
             let committed = work.commit_with(&self.scopes.current, &mut self.released).await;
             self.untold.note(work.fate());
+            self.own_change = work.own_change();
             committed?;
             self.last_write = work.as_last_write();
         }
@@ -622,6 +637,7 @@ impl Session {
             settings,
             now,
             began,
+            started: Instant::now(),
             number: self.jobs,
             activity: <_>::default(),
             barrier: None,

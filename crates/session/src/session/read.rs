@@ -8,6 +8,7 @@ use daybook_format::Timestamp;
 use daybook_projection::ReadAt;
 use daybook_query::{EarlierPoints, Edition, ReadPoint, Sink};
 use daybook_read_log::wall_clock;
+use daybook_runtime::Instant;
 use daybook_store::{Reader, Snapshot};
 use daybook_value::{Context, Result, SqlError};
 
@@ -181,10 +182,24 @@ impl Session {
         };
         let permit = Permit::begin(&query.job, &query.plan().needs, [&query.today; 2]);
         query.job.settings_read.note_permit(&permit);
-        let mut reply = match query.run(Pace::Brief, (None, false), &mut |row| rows.keep(row))? {
-            true => Reply::Done(query.plan().outcome(layout, rows, permit)),
-            false => Box::pin(self.read_long(query, permit)).await?,
+        let mut finished = query.job.started;
+        let mut reply = match query.run(Pace::Brief, (None, false), &mut |row| rows.keep(row)) {
+            Ok(true) => Reply::Done(query.plan().outcome(layout, rows, permit)),
+            Ok(false) => {
+                let reply = Box::pin(self.read_long(query, permit.clone())).await;
+                finished = Instant::now();
+                reply.inspect_err(|_| self.error_permit = Some(permit))?
+            }
+            Err(error) => {
+                self.error_permit = Some(permit);
+                return Err(error);
+            }
         };
+        if let (Reply::Done(Outcome { permit: Some(permit), .. }), Basis::Past) =
+            (&mut reply, basis)
+        {
+            permit.expire_with(position, finished);
+        }
         let at = Some(TrueAt { position, basis });
         match &mut reply {
             Reply::Done(outcome) => (outcome.at, outcome.notices) = (at, notices),

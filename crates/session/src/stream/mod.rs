@@ -242,6 +242,11 @@ impl RowStream {
         &self.layout
     }
 
+    /// Its rows may leave only with this: see [`crate::Session::clear_output`].
+    pub fn permit(&self) -> Option<&Permit> {
+        self.permit.as_ref()
+    }
+
     pub(crate) fn needs(&self) -> Option<&Needs> {
         Some(&self.permit.as_ref()?.needs)
     }
@@ -336,6 +341,7 @@ impl RowStream {
     /// Call when its client has stopped reading, or comes back for more.
     pub(crate) fn pause(&mut self) {
         self.has_paused = true;
+        self.permit = self.permit.take().map(Permit::for_later_rows);
         self.rest.iter_mut().for_each(|rest| rest.stop_clock());
     }
 

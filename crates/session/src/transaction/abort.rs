@@ -13,7 +13,7 @@ use crate::errors::{ends_transaction, is_transient};
 use crate::fate::Fate;
 use crate::job::Pace;
 use crate::request::{self, Fingerprint, Part, Recorded, Repeat};
-use crate::{Call, Outcome};
+use crate::{Call, Outcome, Permit};
 
 pub struct Aborted {
     pub error: SqlError,
@@ -21,6 +21,8 @@ pub struct Aborted {
     pub replaced: Option<Replaced>,
     /// What an error in this one's place would hide.
     pub fate: Fate,
+    /// For the rows that the error may quote.
+    pub permit: Option<Permit>,
 }
 
 /// The statement whose result an error stands in for.
@@ -51,6 +53,7 @@ impl Work {
         }
         let (fate_of_request, first_try) =
             (self.fate_of_request(), self.repeat().map(Repeat::fate));
+        let permit = self.permit_of_error();
         let must_replace = self.stage == Stage::OutputFailed && !self.steps.has_failed();
         if are_true && self.attempts.is_fresh() {
             let recorded = self.record_results(false).await;
@@ -124,7 +127,7 @@ impl Work {
         if let Some(first_try) = first_try.filter(|_| displaces_answer) {
             error = first_try.qualify(error);
         }
-        Aborted { error, replaced, fate }
+        Aborted { error, replaced, fate, permit }
     }
 
     /// Call when the error under way has no statement of its own.

@@ -10,7 +10,7 @@ use daybook_projection::{Ack, CommitError, Finish, Script};
 use daybook_runtime::{JobFailed, block_on, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError, SqlState, Value};
-use daybook_write::{Cause, Stamp, Stopped, commit_error, read_error, write_error};
+use daybook_write::{Cause, Stamp, Stopped, commit_error, read_error, stored_horizon, write_error};
 
 use super::{Current, Intent, LARGE_BYTES, Logged, Stage, Step, Work};
 use crate::Outcome;
@@ -169,6 +169,10 @@ impl Work {
         self.report.landed = Some(position);
         let mut finished = Ok(());
         if self.steps.iter().any(has_more) {
+            self.own_horizon = self.run.own().and_then(|run| {
+                let before = stored_horizon(run.txn.snapshot()).ok()?;
+                stored_horizon(&run.txn).ok().filter(|&after| after > before)
+            });
             let filled = async {
                 self.fill_stamps(position)?;
                 self.fill_late_row(position).await

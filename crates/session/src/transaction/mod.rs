@@ -93,6 +93,8 @@ pub struct Work {
     last_write: Option<LastWrite>,
     /// The catalog, if this transaction has changed it, and the one that it began with.
     own_catalog: Option<(Arc<Catalog>, Arc<Catalog>)>,
+    /// Where its commit has moved the horizon.
+    own_horizon: Option<Position>,
     drawn: Arc<Drawn>,
     pins: Vec<Arc<Pin>>,
 }
@@ -127,6 +129,7 @@ impl Work {
             floor: Position::ORIGIN,
             last_write,
             own_catalog: None,
+            own_horizon: None,
             drawn: Arc::default(),
             pins: Vec::new(),
         }

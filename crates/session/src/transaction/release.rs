@@ -31,6 +31,9 @@ impl Work {
         if self.fate == Fate::Unwritten && self.has_held_long() {
             Box::pin(self.check_held()).await?;
         }
+        if self.fate == Fate::Unwritten && self.intent.writes() {
+            Box::pin(self.permit_counts()).await?;
+        }
         let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
         let mut has_results = false;
         for step in self.steps.held() {

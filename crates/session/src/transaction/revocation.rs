@@ -11,9 +11,10 @@ use daybook_projection::ReadAt;
 use daybook_runtime::Instant;
 use daybook_value::Result;
 
-use super::{Step, Work};
+use super::{Attempt, Step, Work};
 use crate::errors::unless_final;
-use crate::permit::{PROMPT_ANSWER, Permit, check_nothing_lost};
+use crate::fate::Fate;
+use crate::permit::{OwnChange, PROMPT_ANSWER, Permit, check_nothing_lost};
 use crate::statement::Action;
 use crate::witness::may_quote_value;
 
@@ -89,12 +90,50 @@ impl Work {
     /// `None` unless the catalog has changed since the held statements were allowed.
     async fn change(&self) -> Result<Option<Change>> {
         let Some(run) = self.run.any() else { return Ok(None) };
-        let noted = self.held_since.as_ref().and_then(|since| since.today.as_ref());
-        let newer = noted.filter(|it| it.version() > run.committed.version());
-        let then = Arc::clone(newer.unwrap_or(&run.committed));
+        let then = Arc::clone(self.allowed_by(run));
         let snapshot = self.caller.snapshot(ReadAt::AtLeast(Position::ORIGIN)).await?;
         let today = self.caller.engine.0.catalogs.of(&snapshot)?;
         Ok((today.version() > then.version()).then_some(Change { then, today }))
+    }
+
+    /// The committed catalog whose privileges applied to the held statements.
+    fn allowed_by<'a>(&'a self, run: &'a Attempt) -> &'a Arc<Catalog> {
+        let noted = self.held_since.as_ref().and_then(|since| since.today.as_ref());
+        noted.filter(|it| it.version() > run.committed.version()).unwrap_or(&run.committed)
+    }
+
+    /// For an error of the held statements or of the commit. `None` if nothing has run.
+    pub(super) fn permit_of_error(&self) -> Option<Permit> {
+        let step = self.steps.failure().map_or(self.steps.last(), |it| self.steps.get(it));
+        let job = &step.map(|it| &it.order).or(self.request.taken_back.as_deref())?.job;
+        let run = self.run.any()?;
+        let then = self.allowed_by(run);
+        let has_own = run.catalog.version() == Position::UNCOMMITTED;
+        Some(Permit::of_error(job, [if has_own { &run.catalog } else { then }, then]))
+    }
+
+    /// Gives a permit to each held count of rows, since that tells of the rows too. A count that comes
+    /// with its commit needs none.
+    pub(super) async fn permit_counts(&mut self) -> Result<()> {
+        for place in self.steps.seen()..self.steps.len() {
+            if self.steps[place].result.as_ref().is_ok_and(|it| it.matched.is_some()) {
+                let permit = self.permit_of(&self.steps[place]).await?;
+                self.steps[place]
+                    .result
+                    .iter_mut()
+                    .for_each(|it| it.outcome.permit = permit.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// What its commit has changed of the privileges or the horizon.
+    pub fn own_change(&self) -> Option<Box<OwnChange>> {
+        let (run, Fate::Committed(_)) = (self.run.own()?, self.fate) else { return None };
+        let has_own = run.catalog.version() == Position::UNCOMMITTED;
+        let catalogs = has_own.then(|| [&run.committed, &run.catalog].map(Arc::clone));
+        let horizon = self.own_horizon.unwrap_or_default();
+        (has_own || self.own_horizon.is_some()).then(|| Box::new(OwnChange { catalogs, horizon }))
     }
 
     /// `None` if it has no plan, and so has met no row.

@@ -1,6 +1,6 @@
 //! The records that a session's output waits for.
 //!
-//! Whoever passes output on must first call [`Session::wait_for_records`], and can only end the
+//! Whoever passes output on must first call [`Session::clear_output`], and can only end the
 //! connection if that fails. A commit is late whenever the log is away, which must not cost that much.
 //! So a result waits for its record's commit before it is released, while its statement can still fail.
 
@@ -11,10 +11,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use daybook_read_log::{Allowance, Outlive, Ticket};
 use daybook_runtime::{Instant, sleep_until};
 use daybook_value::{Result, SqlError};
-use daybook_write::Cause;
+use daybook_write::{Cause, NextStatement};
 
 use crate::caller::{Caller, Cancel};
-use crate::{Replaces, Session};
+use crate::{Permit, Replaces, Session};
 
 /// Each is the ticket of the last such record, or 0.
 #[derive(Default)]
@@ -87,8 +87,13 @@ impl Caller {
         Ok(())
     }
 
-    /// The statement that these records are of has ended, so they have what it left of its limit.
     pub async fn wait_for_records(&self) -> Result<()> {
+        self.wait_for_output().await.map(|next| self.waits.end_output(next))
+    }
+
+    /// Waits for the records of all output, and for its role's turn. Their statements have ended, so
+    /// these waits and any that follow have what those left of their limit, until `end_output`.
+    pub async fn wait_for_output(&self) -> Result<NextStatement> {
         if let Some(error) = self.unsent.unrecorded.get() {
             return Err(error.clone());
         }
@@ -104,9 +109,8 @@ impl Caller {
                 Box::pin(self.wait_until_safe(Ticket(ticket), outlive, Cancel::Ignored)).await?;
             }
         }
-        self.waits.end_output(next);
         _ = self.wait_for_turn().await;
-        Ok(())
+        Ok(next)
     }
 
     /// Call before a query or a write. To hold only output back would not slow a client that
@@ -163,11 +167,9 @@ impl Caller {
 }
 
 impl Session {
-    /// Returns once this session's records are as safe as its role's mode asks. No output may leave
-    /// before. After an error, none that was waiting may leave at all.
+    /// [`Session::clear_output`], for all output that remains, if it has no rows to check.
     pub async fn wait_for_records(&self) -> Result<()> {
-        let safe = self.caller().wait_for_records().await;
-        safe.map_err(|error| self.qualify(error, Replaces::Output))?;
+        self.clear_output(&[] as &[Permit], false).await?;
         self.note_told(Replaces::Output);
         Ok(())
     }

@@ -148,6 +148,7 @@ impl Line {
                 }
                 replies.unread.reserve(READ_BYTES);
                 end.incoming.read_buf(&mut replies.unread).await.ok().filter(|&bytes| bytes > 0)?;
+                replies.left_at = slowness.is_zero().then(|| around.now());
             }
         };
         let talk = async {

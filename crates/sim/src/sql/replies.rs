@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::BytesMut;
+use daybook_format::Time;
 use daybook_session::{CancelKey, POSITION, TransactionStatus};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::Oid;
@@ -32,6 +33,8 @@ pub type Lines = Vec<String>;
 #[derive(Debug, Default)]
 pub struct Response {
     pub answers: Vec<Lines>,
+    /// When each of them left its projection. Empty for a client that reads slowly.
+    pub left_at: Vec<Time>,
     /// It belongs to the first statement with no answer.
     pub error: Option<Refusal>,
     /// The first rows of that statement's long result had left.
@@ -88,6 +91,8 @@ pub struct Replies {
     pub statements: BTreeMap<String, Prepared>,
     /// The projection waits for the data of a `COPY`.
     pub is_copying: bool,
+    /// When the unread bytes left the projection, if that is known.
+    pub left_at: Option<Time>,
     due: VecDeque<Due>,
     /// How many columns the next answer has been described with.
     width: usize,
@@ -228,6 +233,7 @@ impl Replies {
             None if count.is_none_or(|count| count == rows.len()) => rows,
             None => Err(format!("{} rows had the tag {tag}", rows.len()))?,
         });
+        self.response.left_at.extend(self.left_at);
         if tag == "DEALLOCATE ALL" {
             self.statements.clear();
         }

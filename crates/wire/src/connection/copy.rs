@@ -80,6 +80,8 @@ impl Connection {
         self.report_parameters();
         copy.notices().iter().for_each(|notice| self.out.notice(notice));
         self.out.copy_response(CopyDirection::Out, copy.encoder.is_binary(), copy.width());
+        let permit = copy.permit().cloned();
+        permit.iter().for_each(|permit| self.out.guard_result(permit));
         // Some drivers expect the binary header in the same message as the first row.
         let mut preamble = copy.encoder.header();
         if !copy.encoder.is_binary() && !preamble.is_empty() {
@@ -92,6 +94,7 @@ impl Connection {
             else {
                 break;
             };
+            permit.iter().for_each(|permit| self.out.guard_row(permit));
             for row in rows {
                 self.out.copy_data(|out| {
                     if sent == 0 {

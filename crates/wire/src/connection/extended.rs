@@ -269,7 +269,7 @@ impl Connection {
         if is_stale(error)
             && !self.held.has_gap_after(start)
             && self.portals.is_newest(portal)
-            && self.out.tags().last() == Some(Signal::BindComplete as u8)
+            && self.out.starts_from(0).last() == Some((start, Signal::BindComplete as u8))
         {
             self.out.truncate(start);
         }

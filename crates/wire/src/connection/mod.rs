@@ -8,6 +8,7 @@ mod moving;
 mod output;
 mod portals;
 mod results;
+mod sending;
 mod simple;
 mod straight;
 
@@ -15,17 +16,13 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use daybook_memory::{Footprint, prefetch_whole};
-use daybook_runtime::{first, timeout_unboxed};
+use daybook_runtime::timeout_unboxed;
 use daybook_session::{
     Call, Fate, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
-    UNCHECKED_BYTES,
 };
 use daybook_value::{SqlError, SqlState};
-use futures_util::FutureExt;
-use tokio::io::AsyncWriteExt;
 
 use self::copy::Copying;
 use self::hangup::{terminated, unless_terminated};
@@ -34,7 +31,6 @@ use self::output::Output;
 use self::portals::Portals;
 use crate::Fault;
 use crate::attendance::Attendee;
-use crate::backend::Severity;
 use crate::frontend::{Fields, tag, violation};
 use crate::input::{Input, MAX_MESSAGE_BYTES};
 use crate::lookahead;
@@ -64,9 +60,6 @@ enum Mode {
 
 /// A client that mixes reads and writes seldom reads this many times in a row.
 const HABITUAL_READS: u8 = 32;
-/// How long a terminated session's socket has to take the error. One that has just joined a runtime
-/// takes nothing before that one's next turn.
-const LAST_WORD: Duration = Duration::from_millis(100);
 
 /// What a client has lately done. A new one counts as writing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,12 +73,7 @@ pub struct Connection {
     session: Session,
     pub interrupter: Interrupter,
     out: Output,
-    /// What was leaving when its query's time ran out. It may begin inside a message, so it is kept
-    /// from all that cuts `out`, and leaves first.
-    cut_short: Output,
-    /// That of the commits whose answers are in those two, once they are long.
-    unsent_fate: Fate,
-    /// The same for the last request that has ended, unless it left a transaction open.
+    /// That of the last request which has ended with rows, unless it left a transaction open.
     last_fate: Fate,
     stall: Stall,
     held: Held,
@@ -113,8 +101,6 @@ impl Connection {
             interrupter: session.interrupter(),
             out: Output::describing_by(session.engine().clone()),
             session,
-            cut_short: Output::default(),
-            unsent_fate: Fate::default(),
             last_fate: Fate::default(),
             stall: Stall::default(),
             held: Held::default(),
@@ -172,34 +158,7 @@ impl Connection {
             match fault {
                 Fault::Statement(error) => Box::pin(self.recover(error, input)).await,
                 Fault::Fatal(error) => {
-                    // Past a gap, the end of an earlier request may be lost too.
-                    let replaces =
-                        if self.held.is_empty() { Replaces::Request } else { Replaces::Output };
-                    let error = self.session.qualify(error, replaces);
-                    self.held.discard(&mut self.out);
-                    let error = self.wait_for_records().await.err().unwrap_or(error);
-                    if recorded != Some(error.code) {
-                        self.session.witness_ending(&error);
-                    }
-                    // The connection ends whether or not the client hears why.
-                    let limit = self.session.stall_limit();
-                    let said = async {
-                        self.out.error(Severity::Fatal, &error);
-                        for out in [&mut self.cut_short, &mut self.out] {
-                            if out
-                                .send_within(&mut self.stream, &mut self.stall, limit)
-                                .await?
-                                .is_err()
-                            {
-                                break;
-                            }
-                        }
-                        timeout_unboxed(limit, self.stream.shutdown()).await.unwrap_or(Ok(()))
-                    };
-                    let mut said = Box::pin(said);
-                    if unless_terminated(&self.interrupter, &mut said).await.is_none() {
-                        _ = timeout_unboxed(LAST_WORD, said).await;
-                    }
+                    Box::pin(self.end_with(error, recorded)).await;
                     return false;
                 }
                 Fault::Disconnected(_) => return false,
@@ -278,89 +237,6 @@ impl Connection {
         if let Some(first) = self.session.take_closed_portals() {
             self.portals.close_from(first);
         }
-    }
-
-    fn should_send(&self, input: &Input) -> bool {
-        let kept_bytes = self.held.first_offset().map(|first| input.bytes_since(first));
-        let is_full = match kept_bytes {
-            Some(kept_bytes) => kept_bytes + self.out.len_bytes() > HOLD_BYTES,
-            None => self.out.len_bytes() > SEND_BYTES,
-        };
-        // Inside a transaction, what the client has already sent may reach its COMMIT. Until a
-        // result has left, running again can replace it.
-        let is_open = kept_bytes.is_some() || self.session.status() == TransactionStatus::Open;
-        let may_wait = || is_open && input.ahead().next().is_some();
-        is_full || (self.is_flush_due && !may_wait() && !extended::is_sync_next(input))
-    }
-
-    /// Sends everything, once the results that were held back are known to be true.
-    async fn send(&mut self) -> Result<(), Fault> {
-        self.send_until(std::future::pending()).await
-    }
-
-    /// Fails the statement if it is `overdue` while the client is waited for. No output is lost.
-    async fn send_until(&mut self, overdue: impl Future<Output = SqlError>) -> Result<(), Fault> {
-        if !self.held.is_empty() {
-            let released = Box::pin(self.session.release_for_output());
-            hangup::watch(&self.stream, &self.interrupter, pin!(released)).await?;
-            self.place_released();
-        }
-        if self.cut_short.len_bytes() + self.out.len_bytes() > UNCHECKED_BYTES {
-            self.unsent_fate = self.unsent_fate.max(self.session.fate_of(Replaces::Output));
-        }
-        self.wait_for_records().await.map_err(Fault::Fatal)?;
-        self.is_flush_due = false;
-        self.attendee.end_wait();
-        let _unsent = self.session.hold_output(self.cut_short.len_bytes() + self.out.len_bytes());
-        let limit = self.session.stall_limit();
-        let sent = async {
-            if self.cut_short.len_bytes() > 0 {
-                let verdict =
-                    self.cut_short.send_within(&mut self.stream, &mut self.stall, limit).await?;
-                if verdict.is_err() {
-                    return Ok(verdict);
-                }
-                self.cut_short.shrink();
-            }
-            self.out.send_within(&mut self.stream, &mut self.stall, limit).await
-        };
-        let sent = unless_terminated(&self.interrupter, sent).map(Ok);
-        let sent = match first(sent, overdue.map(Err)).await {
-            Ok(sent) => sent,
-            Err(error) => {
-                let all = 0..self.out.len_bytes();
-                self.cut_short.append(&mut self.out, all);
-                self.out.truncate(0);
-                return Err(Fault::Statement(error));
-            }
-        };
-        // A client that is not reading cannot be told why.
-        let verdict = sent.unwrap_or_else(|| Err(std::io::ErrorKind::ConnectionAborted.into()))?;
-        let fate = std::mem::take(&mut self.unsent_fate);
-        verdict.map_err(|denial| self.withhold(denial, fate))
-    }
-
-    /// Drops the output, which starts with rows that may not leave. If later messages have been
-    /// answered already, no error of a statement could take those back, and the connection ends.
-    fn withhold(&mut self, denial: SqlError, fate: Fate) -> Fault {
-        let later = self.out.tags().skip_while(|&tag| tag == b'D').filter(|&tag| tag != b'S');
-        let fault = match (self.cut_short.len_bytes(), &Vec::from_iter(later.take(3))[..]) {
-            (0, b"C") => Fault::Statement(denial),
-            (0, b"CZ") => {
-                self.flow = Flow::Simple;
-                Fault::Statement(self.last_fate.qualify(denial))
-            }
-            _ => Fault::Fatal(self.session.unless_committed_earlier(fate.qualify(denial))),
-        };
-        self.cut_short.truncate(0);
-        self.out.truncate(0);
-        self.session.forget_reports();
-        fault
-    }
-
-    /// Drops the output if the records of the reads in it cannot be saved.
-    async fn wait_for_records(&mut self) -> Result<(), SqlError> {
-        self.session.wait_for_records().await.inspect_err(|_| self.out.truncate(0))
     }
 
     async fn receive(&mut self, input: &mut Input) -> Result<(), Fault> {
@@ -455,7 +331,7 @@ impl Connection {
     fn ready(&mut self) {
         self.report_parameters();
         self.close_ended_portals();
-        if self.out.len_bytes() > UNCHECKED_BYTES {
+        if self.out.has_guards() {
             self.last_fate = match self.session.status() {
                 TransactionStatus::Idle => self.session.fate_of(Replaces::Request),
                 _ => Fate::Unwritten,
@@ -476,14 +352,14 @@ impl Connection {
     /// Reports an error. If it belongs to an earlier statement, whose result was held back, the
     /// conversation goes back to that statement.
     async fn recover(&mut self, error: SqlError, input: &mut Input) {
-        let error = self.session.abort(error).await;
+        let (error, permits) = self.session.abort_for_output(error).await;
         self.place_released();
         if let Some(flow) = self.held.rewind(input, &mut self.out, &mut self.session) {
             self.flow = flow;
             self.portals.close_from(0);
         }
         self.report_parameters();
-        self.out.error(Severity::Error, &error);
+        self.out.guarded_error(&error, permits);
         self.is_flush_due = true;
         self.mode = Mode::Normal;
         match self.flow {
@@ -495,6 +371,9 @@ impl Connection {
     fn place_released(&mut self) {
         if let Some(position) = self.held.place(self.session.take_released(), &mut self.out) {
             self.session.note_reported(position);
+        }
+        if let Some(change) = self.session.take_own_change() {
+            self.out.excuse(|permit| change.has_ended(permit));
         }
     }
 }

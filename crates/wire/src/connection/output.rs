@@ -1,6 +1,8 @@
-//! Replies on their way out. Rows that wait for a slow client are checked again before they leave.
+//! Replies on their way out, with the permits that they need in order to leave.
+//!
+//! They leave a *span* at a time. A span is *cleared* once its records are safe and its permits hold.
+//! It is then sure to be sent, and nothing may cut it.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
@@ -9,20 +11,52 @@ use daybook_session::{Column, Engine, Layout, Permit, UNCHECKED_BYTES};
 use daybook_value::{SqlError, Type, Value};
 use tokio::io::AsyncWrite;
 
-use crate::backend::Messages;
+use crate::backend::{Messages, Severity};
 use crate::frontend::{Format, Formats};
 use crate::stream::{Stall, Stream, unless_stalled};
 
 /// Room for more is given back once a reply is complete.
-const KEPT_PERMITS: usize = 64;
+const KEPT_GUARDS: usize = 64;
+/// How far apart the guards of a long result are, and how long each span after the first is.
+const GUARDED_BYTES: usize = UNCHECKED_BYTES / 4;
 
+/// Invariant: `sent <= cleared <= len_bytes()`, and `cleared` is between two messages.
 #[derive(Default)]
 pub struct Output {
     messages: Messages,
-    /// Each is for the rows that start at its offset. Invariant: in rising order.
-    permits: VecDeque<(usize, Permit)>,
+    /// Invariant: in rising order, and none is before `cleared`.
+    guards: Vec<Guard>,
+    cleared: usize,
+    sent: usize,
     /// It knows which enums have been dropped. `None` if messages are only copied here.
     engine: Option<Engine>,
+}
+
+/// The messages from `at` to the end of their result may leave only with this permit.
+pub struct Guard {
+    at: usize,
+    permit: Permit,
+    /// It is for an error, which may quote a row.
+    is_of_error: bool,
+}
+
+impl AsRef<Permit> for Guard {
+    fn as_ref(&self) -> &Permit {
+        &self.permit
+    }
+}
+
+/// What had to be dropped with a result that may not leave.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Withheld {
+    /// Only its rows. Their own error follows them.
+    Rows,
+    /// The rest of that result, which was the last.
+    Result,
+    /// That, and the ReadyForQuery after it.
+    Request,
+    /// The answers to later messages too, or an error. No error of a statement can stand for those.
+    More,
 }
 
 impl Deref for Output {
@@ -80,12 +114,39 @@ impl Output {
         self.messages.data_row(layout, formats, row);
     }
 
-    /// Call before each row of a result. `last` starts as `None`.
-    pub fn guard_row(&mut self, permit: &Permit, last: &mut Option<usize>) {
-        let at = self.len_bytes();
-        if last.is_none_or(|last| at - last >= UNCHECKED_BYTES / 4) {
-            self.permits.push_back((*last.insert(at), permit.clone()));
+    /// Call before a result's first row, or before its tag if it has none.
+    pub fn guard_result(&mut self, permit: &Permit) {
+        self.guards.push(Guard {
+            at: self.len_bytes(),
+            permit: permit.clone(),
+            is_of_error: false,
+        });
+    }
+
+    /// Call before each row.
+    pub fn guard_row(&mut self, permit: &Permit) {
+        if self.guards.last().is_none_or(|last| self.len_bytes() - last.at >= GUARDED_BYTES) {
+            self.guard_result(&permit.clone().for_later_rows());
         }
+    }
+
+    pub fn guarded_error(&mut self, error: &SqlError, permits: Vec<Permit>) {
+        let at = self.len_bytes();
+        self.guards.extend(permits.into_iter().map(|it| Guard {
+            at,
+            permit: it,
+            is_of_error: true,
+        }));
+        self.messages.error(Severity::Error, error);
+    }
+
+    pub fn has_guards(&self) -> bool {
+        !self.guards.is_empty()
+    }
+
+    /// Lets the results with these permits leave unchecked.
+    pub fn excuse(&mut self, is_excused: impl Fn(&Permit) -> bool) {
+        self.guards.retain(|guard| !is_excused(&guard.permit));
     }
 
     /// Moves all from byte `at` onward into `tail`, replacing what it held.
@@ -95,67 +156,99 @@ impl Output {
         self.truncate(at);
     }
 
-    /// Copies some of another's bytes, and takes their permits.
+    /// Copies some of another's bytes, and their guards.
     pub fn append(&mut self, other: &mut Self, part: Range<usize>) {
-        let [first, end] = [part.start, part.end].map(|at| other.permits_before(at));
+        let [first, end] = [part.start, part.end].map(|at| other.guards_before(at));
         let start = self.len_bytes();
-        let moved = other.permits.drain(first..end).map(|(at, it)| (at - part.start + start, it));
-        self.permits.extend(moved);
+        let moved = other.guards.drain(first..end);
+        self.guards.extend(moved.map(|it| Guard { at: it.at - part.start + start, ..it }));
         self.messages.extend(&other.messages.bytes()[part]);
     }
 
-    pub fn truncate(&mut self, len_bytes: usize) {
-        self.permits.truncate(self.permits_before(len_bytes));
-        self.messages.remove(len_bytes.min(self.len_bytes())..self.len_bytes());
+    /// Drops the bytes from `at` onward, unless they have been cleared.
+    pub fn truncate(&mut self, at: usize) {
+        let at = at.clamp(self.cleared, self.len_bytes());
+        self.guards.truncate(self.guards_before(at));
+        self.messages.remove(at..self.len_bytes());
     }
 
     pub fn shrink(&mut self) {
         self.messages.shrink();
-        self.permits.shrink_to(KEPT_PERMITS);
+        self.guards.shrink_to(KEPT_GUARDS);
     }
 
-    fn permits_before(&self, at: usize) -> usize {
-        self.permits.partition_point(|(start, _)| *start < at)
+    fn guards_before(&self, at: usize) -> usize {
+        self.guards.partition_point(|guard| guard.at < at)
     }
 
-    /// Gives up on a client that takes nothing for `stall_limit`. The inner error says why the next rows
-    /// may not leave. What it has not sent remains, also if it is dropped.
-    pub async fn send_within(
+    /// The guards of the next span, and whether it follows another.
+    pub fn next_span(&self) -> (&[Guard], bool) {
+        let follows = self.cleared > 0;
+        let bytes = if follows { GUARDED_BYTES } else { UNCHECKED_BYTES };
+        (&self.guards[..self.guards_before(self.cleared + bytes)], follows)
+    }
+
+    /// Call when the next span may leave.
+    pub fn clear_span(&mut self) {
+        self.guards.drain(..self.next_span().0.len());
+        self.cleared = self.guards.first().map_or(self.len_bytes(), |guard| guard.at);
+    }
+
+    pub fn is_all_cleared(&self) -> bool {
+        self.cleared == self.len_bytes()
+    }
+
+    /// Whether some of a cleared span has yet to be sent.
+    pub fn is_amid_span(&self) -> bool {
+        self.sent < self.cleared
+    }
+
+    /// Drops the result that has the next span's guard at this `place`. Returns its permit.
+    pub fn withhold(&mut self, place: usize) -> (Withheld, Permit) {
+        let Guard { at, ref permit, is_of_error } = self.guards[place];
+        let (permit, mut later) = (permit.clone(), self.messages.starts_from(at).peekable());
+        while later.next_if(|(_, tag)| matches!(tag, b'D' | b'd' | b'c')).is_some() {}
+        let end = later.peek().map_or(self.len_bytes(), |(start, _)| *start);
+        let tags = later.map(|(_, tag)| tag).filter(|&tag| tag != b'S');
+        let withheld = match &Vec::from_iter(tags.take(3))[..] {
+            _ if is_of_error => Withheld::More,
+            [b'E', ..] => Withheld::Rows,
+            [] | b"C" | b"s" => Withheld::Result,
+            b"CZ" | b"sZ" => Withheld::Request,
+            _ => Withheld::More,
+        };
+        let mut kept = Self::default();
+        if withheld == Withheld::Rows {
+            self.guards.remove(place);
+            self.split_into(end, &mut kept);
+        }
+        self.truncate(at);
+        let all = 0..kept.len_bytes();
+        self.append(&mut kept, all);
+        (withheld, permit)
+    }
+
+    /// Sends what has been cleared, and gives up on a client that takes nothing for `stall_limit`.
+    /// If this is dropped, the next call goes on from there.
+    pub async fn send_span(
         &mut self,
         stream: &mut Stream,
         stall: &mut Stall,
         stall_limit: Duration,
-    ) -> io::Result<Result<(), SqlError>> {
-        struct Sending<'a> {
-            out: &'a mut Output,
-            sent: usize,
-        }
-
-        impl Drop for Sending<'_> {
-            fn drop(&mut self) {
-                self.out.messages.remove(0..self.sent);
-                self.out.permits.drain(..self.out.permits_before(self.sent));
-                self.out.permits.iter_mut().for_each(|(at, _)| *at -= self.sent);
+    ) -> io::Result<()> {
+        while let rest @ [_, ..] = &self.messages.bytes()[self.sent..self.cleared] {
+            let write =
+                unless_stalled(stream, stall, stall_limit, |it, task| it.poll_write(task, rest));
+            match write.await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => self.sent += written,
             }
         }
-
-        let (mut next, mut verdict) = (self.permits_before(UNCHECKED_BYTES), Ok(()));
-        let Sending { out, sent } = &mut Sending { out: self, sent: 0 };
-        while verdict.is_ok() {
-            let end = out.permits.get(next).map_or(out.len_bytes(), |(at, _)| *at);
-            while let rest @ [_, ..] = &out.bytes()[*sent..end] {
-                let write = unless_stalled(stream, stall, stall_limit, |it, task| {
-                    it.poll_write(task, rest)
-                });
-                match write.await? {
-                    0 => return Err(io::ErrorKind::WriteZero.into()),
-                    written => *sent += written,
-                }
-            }
-            let Some((_, permit)) = out.permits.get(next) else { break };
-            verdict = Box::pin(permit.check_uncanceled()).await;
-            next += 1;
+        unless_stalled(stream, stall, stall_limit, AsyncWrite::poll_flush).await?;
+        if self.is_all_cleared() {
+            (self.sent, self.cleared) = (0, 0);
+            self.truncate(0);
         }
-        unless_stalled(stream, stall, stall_limit, AsyncWrite::poll_flush).await.map(|()| verdict)
+        Ok(())
     }
 }

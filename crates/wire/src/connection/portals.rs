@@ -1,7 +1,7 @@
 //! Portals: calls that have been bound, and results that their client takes in parts.
 
 use daybook_memory::Footprint;
-use daybook_session::{Call, Claim, Expected, RowStream, Session, Statement};
+use daybook_session::{Call, Claim, Expected, Permit, RowStream, Session, Statement};
 use daybook_value::{Result, SqlError, SqlState, Text};
 
 use crate::frontend::Formats;
@@ -58,6 +58,20 @@ impl Portals {
 
     pub fn close_from(&mut self, first: u64) {
         self.0.retain(|portal| portal.number < first);
+    }
+
+    /// Call when rows with this permit have been dropped unsent, so that no portal goes on past them.
+    pub fn note_withheld(&mut self, permit: &Permit) {
+        for portal in &mut self.0 {
+            let may_have_lost = match &portal.state {
+                State::Suspended(rows) => rows.permit().is_some_and(|it| it.is_shared_with(permit)),
+                State::Done { returned_rows } => *returned_rows,
+                _ => false,
+            };
+            if may_have_lost {
+                portal.state = State::Failed;
+            }
+        }
     }
 
     pub fn count(&self) -> usize {

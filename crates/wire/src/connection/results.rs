@@ -37,10 +37,10 @@ impl Presentation {
     pub fn write(&self, outcome: &Outcome, out: &mut Output) {
         outcome.notices.iter().for_each(|notice| out.notice(notice));
         self.describe(outcome.table.as_ref().map(|table| &*table.layout.columns), out);
+        outcome.permit.iter().for_each(|permit| out.guard_result(permit));
         if let Some(table) = &outcome.table {
-            let mut last = None;
             for row in table.rows.iter() {
-                outcome.permit.iter().for_each(|permit| out.guard_row(permit, &mut last));
+                outcome.permit.iter().for_each(|permit| out.guard_row(permit));
                 out.data_row(&table.layout, &self.formats, row);
             }
         }
@@ -94,7 +94,8 @@ impl Connection {
         self.session.note_rows(rows);
         self.report_parameters();
         rows.notices.drain(..).for_each(|notice| self.out.notice(&notice));
-        let layout = rows.layout().clone();
+        let (layout, permit) = (rows.layout().clone(), rows.permit().cloned());
+        permit.iter().for_each(|permit| self.out.guard_result(permit));
         let mut sent = 0;
         while limit != Some(sent) {
             if rows.is_between_batches() {
@@ -106,6 +107,7 @@ impl Connection {
                 self.out.command_complete(&rows.tag(sent));
                 return Ok(true);
             };
+            permit.iter().for_each(|permit| self.out.guard_row(permit));
             self.out.data_row(&layout, formats, row);
             sent += 1;
             self.send_if_full(rows.overdue()).await?;

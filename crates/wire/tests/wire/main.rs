@@ -11,6 +11,7 @@ mod pipelines;
 mod portals;
 mod positions;
 mod read_log;
+mod revocations;
 mod savepoints;
 mod schema_changes;
 mod stalls;

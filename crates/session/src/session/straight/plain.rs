@@ -52,6 +52,8 @@ impl Session {
             untold: _,
             baseline: _,
             last_write: _,
+            error_permit: _,
+            own_change: _,
             statements: _,
             // These are in the checkpoint.
             reported: _,

@@ -13,6 +13,10 @@ use crate::sql::step::{Change, Step, When, Write};
 use crate::sql::views::SECRET;
 use crate::sql::{Lines, Response, STALE};
 
+/// However early its statement was sent, a result goes by each `REVOKE` and each move of the horizon
+/// that had returned this long before it left. That is the manual's second, on a clock that drifts.
+const LONGEST_HOLD: Duration = Duration::from_millis(1050);
+
 pub struct Exchange<'a> {
     pub attempt: TryId,
     pub response: &'a Response,
@@ -55,7 +59,7 @@ impl Ledger {
             None => self.check_position(attempt, earlier, seen),
         });
         let checked = checked.and_then(|()| match !had_ended && self.has_ended(attempt) {
-            true => self.check_acknowledgement(attempt, seen),
+            true => self.check_acknowledgement(exchange, seen),
             false => Ok(()),
         });
         checked.unwrap_or_else(|wrong| panic!("{attempt}: {wrong}"));
@@ -69,8 +73,22 @@ impl Ledger {
         let TryId { request, number } = exchange.attempt;
         let transcript = &mut self.requests[request].tries[number];
         let (role, is_alone) = (transcript.role, transcript.sent.len() == 1);
+        // A result is not withheld for what its own transaction takes away.
+        let alters = transcript.has(|step| matches!(step, Step::Alter(..)));
         let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
-        for (sent, lines) in waiting.zip(&exchange.response.answers) {
+        for (place, (sent, lines)) in waiting.zip(&exchange.response.answers).enumerate() {
+            if let Some(&left) = exchange.response.left_at.get(place)
+                && let Some((_, known)) =
+                    self.returned.iter().rfind(|it| it.0 + LONGEST_HOLD < left)
+                && sent.step.shows_rows()
+                && !alters
+            {
+                sent.known.access = sent.known.access.max(known.access);
+                if matches!(sent.step, Step::Select(_, query, When::AsOf(_)) if query.start().is_none())
+                {
+                    sent.known.horizon = sent.known.horizon.max(known.horizon);
+                }
+            }
             sent.told = Some((Ok(lines.clone()), self.known.commit));
             if matches!(sent.step, Step::Declare { .. }) {
                 transcript.cursor_began = Some(exchange.wait.began);
@@ -209,7 +227,12 @@ impl Ledger {
     }
 
     /// The client has just been told that its transaction committed.
-    fn check_acknowledgement(&mut self, attempt: TryId, seen: &mut Seen) -> Result<(), String> {
+    fn check_acknowledgement(
+        &mut self,
+        exchange: &Exchange<'_>,
+        seen: &mut Seen,
+    ) -> Result<(), String> {
+        let Exchange { attempt, wait, .. } = *exchange;
         let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
         if request.has_failed {
             return Err("it succeeded, though an earlier try had failed for good".into());
@@ -253,6 +276,9 @@ impl Ledger {
                 Step::AdvanceHorizon(to) => known.horizon = known.horizon.max(to),
                 _ => {}
             }
+        }
+        if (known.access, known.horizon) != (self.known.access, self.known.horizon) {
+            self.returned.push((wait.began + wait.lasted, known));
         }
         self.known = known;
         self.count(outcome);

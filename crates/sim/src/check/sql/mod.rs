@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use daybook_catalog::spaces;
-use daybook_format::{Actor, Entry, Position, key};
+use daybook_format::{Actor, Entry, Position, Time, key};
 use daybook_store::View;
 
 pub use answers::{Exchange, Seen};
@@ -66,6 +66,8 @@ pub struct Ledger {
     timeline: Timeline,
     requests: Vec<Request>,
     known: Known,
+    /// What was known at each moment when a `REVOKE` or a move of the horizon had just returned.
+    returned: Vec<(Time, Known)>,
     /// A position that has the tables.
     first: Position,
     /// As it has committed.
@@ -85,6 +87,7 @@ impl Ledger {
             timeline: Timeline::new(habits.charts),
             requests: Vec::new(),
             known: Known::default(),
+            returned: Vec::new(),
             first: Position::ORIGIN,
             horizon: Position::ORIGIN,
             schema_changed: Position::ORIGIN,

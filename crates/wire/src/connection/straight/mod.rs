@@ -65,7 +65,6 @@ impl Connection {
         let Self {
             session,
             out,
-            cut_short,
             held,
             portals,
             mode,
@@ -75,7 +74,6 @@ impl Connection {
             is_ready: _,
             // These are about reading and sending, which both paths share.
             stream: _,
-            unsent_fate: _,
             last_fate: _,
             stall: _,
             message: _,
@@ -88,7 +86,7 @@ impl Connection {
         session.check_plain()?;
         let is_plain = matches!(mode, Mode::Normal)
             && !*is_flush_due
-            && out.len_bytes() + cut_short.len_bytes() + portals.count() == 0
+            && out.len_bytes() + portals.count() == 0
             && held.is_empty();
         match is_plain {
             true if *vain_passes < VAIN_PASSES || vain_passes.is_multiple_of(VAIN_PASSES) => Ok(()),
