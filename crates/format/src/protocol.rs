@@ -248,6 +248,9 @@ pub enum Query {
     Cut,
     /// One piece of a cut's base, which the replica reads from an archive. The asker checks it.
     Base { cut: Cut, number: u64 },
+    /// Whether the replica could feed the asker up to `commit`, and how many others it feeds. It affects
+    /// only the choice of a source. From cluster version 8.
+    Feeds { commit: Position },
 }
 
 impl Query {
@@ -287,6 +290,7 @@ pub enum Answer {
     Leaves(Leaves),
     Cut(Option<LoggedCut>),
     Base(Bytes),
+    Feeds(usize),
 }
 
 #[cfg(test)]

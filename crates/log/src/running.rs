@@ -180,6 +180,9 @@ impl Running {
                     core.out.answer(client, ask, None);
                 }
             }
+            (ToLog::Query { ask, query: Query::Feeds { commit } }, _) => {
+                self.feeds.answer_probe(core, client, ask, commit)
+            }
             (ToLog::Query { ask, query: Query::Cut }, _) => {
                 let answer = Answer::Cut(core.storage.cut());
                 core.out.client(client, FromLog::Answer { ask, answer });

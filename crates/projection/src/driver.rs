@@ -7,7 +7,7 @@ use std::time::Duration;
 use daybook_fetch::Block;
 use daybook_format::parts::Part;
 use daybook_format::protocol::cut::LoggedCut;
-use daybook_format::protocol::{Answer, FromLog, Stretch};
+use daybook_format::protocol::{FromLog, Stretch};
 use daybook_format::{LogId, Position, Time, Tip};
 use daybook_lock::Mutex;
 use daybook_store::{Store, StoreError, View};
@@ -318,10 +318,7 @@ impl Projection {
                 shared.desk.lock().polled(now, ask, from, standing)
             }
             FromLog::Answer { ask, answer } => {
-                let mut feed = shared.feed.lock();
-                if feed.source.probe_number() == Some(ask) && answer != Answer::Unavailable {
-                    feed.offered(shared, now, from, effects);
-                }
+                shared.feed.lock().answered(shared, now, (from, ask), &answer, effects);
                 shared.desk.lock().answered(ask, answer);
             }
         }

@@ -1,12 +1,16 @@
-//! How much a projection would like each log replica as its source: by site, and then in even shares.
+//! How much a projection would like each log replica as its source: by site, and then by load.
 //!
 //! Each projection has an order of its own. So those that leave one source together spread over the
-//! others, and need not ask how many feeds those have.
+//! others, although all of them are told the same counts of feeds. The counts hold back those that
+//! come later.
 
 use daybook_format::probe::planted;
 use daybook_format::{LogId, ProjectionId};
 
 use crate::Projection;
+
+/// So few feeds are no burden, and a projection does not wait to avoid them.
+const FEW_FEEDS: usize = 8;
 
 /// Where a projection stands among the log replicas and the other projections.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +19,9 @@ pub struct Placement {
     near: Vec<LogId>,
     /// How many of its neighbours, which are the projections with the same `near`, come before it.
     turn: usize,
+    /// These two counts include this projection.
+    neighbours: usize,
+    projections: usize,
     logs: usize,
 }
 
@@ -24,7 +31,16 @@ pub(crate) struct Demerit {
     pub is_far: bool,
     /// Its link is needed for commits.
     leads: bool,
+    /// It already feeds as many as it should.
+    pub is_crowded: bool,
     order: usize,
+}
+
+impl Demerit {
+    /// Whether it is the better source whatever their loads.
+    pub fn is_better_placed_than(self, other: Self) -> bool {
+        (self.is_far, self.leads) < (other.is_far, other.leads)
+    }
 }
 
 impl Projection {
@@ -48,8 +64,15 @@ impl Placement {
         };
         let site = projections.iter().find(|it| it.0 == own).and_then(|it| it.1.as_ref());
         let near = near_to(site.filter(|_| !planted("site-ignored-by-feeds")));
-        let before = projections.iter().filter(|it| it.0 < own && near_to(it.1.as_ref()) == near);
-        Self { turn: before.count(), logs: logs.len(), near }
+        let others = projections.iter().filter(|it| it.0 != own);
+        let neighbours = others.clone().filter(|it| near_to(it.1.as_ref()) == near);
+        Self {
+            turn: neighbours.clone().filter(|it| it.0 < own).count(),
+            neighbours: neighbours.count() + 1,
+            projections: others.count() + 1,
+            logs: logs.len(),
+            near,
+        }
     }
 
     /// For a cluster whose nodes have no sites.
@@ -68,7 +91,17 @@ impl Placement {
         self.shared(leader).cycle().nth(self.turn).expect("some replica is near")
     }
 
-    pub(crate) fn demerit(&self, leader: Option<LogId>, log: LogId) -> Demerit {
+    /// The most feeds that `log` should have. That is its even share with one follower away, of all the
+    /// projections or of those in its site, so that one fault leaves room for every feed.
+    fn room(&self, leader: Option<LogId>, log: LogId) -> usize {
+        let share = |feeds: usize, sources: usize| feeds.div_ceil(sources.saturating_sub(1).max(1));
+        let neighbours = if self.near.contains(&log) { self.neighbours } else { 0 };
+        let in_site = share(neighbours, self.shared(leader).count());
+        share(self.projections, self.logs - 1).max(in_site).max(FEW_FEEDS)
+    }
+
+    /// `feeds` is how many other projections `log` feeds.
+    pub(crate) fn demerit(&self, leader: Option<LogId>, log: LogId, feeds: usize) -> Demerit {
         let count = self.shared(leader).count();
         let order = match self.shared(leader).position(|it| it == log) {
             Some(place) => match (place + count - self.turn % count) % count {
@@ -77,7 +110,8 @@ impl Placement {
             },
             None => count + (log.index() + self.turn) % self.logs,
         };
-        Demerit { is_far: !self.near.contains(&log), leads: Some(log) == leader, order }
+        let (is_far, is_crowded) = (!self.near.contains(&log), feeds >= self.room(leader, log));
+        Demerit { is_far, leads: Some(log) == leader, is_crowded, order }
     }
 }
 
@@ -106,11 +140,23 @@ mod tests {
     }
 
     #[test]
+    fn the_others_have_room_for_the_feeds_of_one_lost_follower() {
+        let rooms = |sites: &str| {
+            let projections = Vec::from_iter((0..).map(ProjectionId).zip(sites.chars().map(Some)));
+            let placement = Placement::new(ProjectionId(0), &LOGS, &projections);
+            [1, 2].map(|log| placement.room(Some(LogId(0)), LogId(log)))
+        };
+        assert_eq!(rooms(&"x".repeat(48)), [16, 16]);
+        assert_eq!(rooms(&"nnne".repeat(12)), [16, 36]);
+        assert_eq!(rooms("enw"), [FEW_FEEDS; 2]);
+    }
+
+    #[test]
     fn the_projections_of_a_lost_follower_spread_evenly_over_the_others() {
         let (all, leader) = (Vec::from_iter((0..48).map(ProjectionId)), Some(LogId(2)));
         let mut feeds = [0; 5];
         for placement in all.iter().map(|&id| Placement::without_sites(id, 5, &all)) {
-            let best = (1..5).map(LogId).min_by_key(|&log| placement.demerit(leader, log));
+            let best = (1..5).map(LogId).min_by_key(|&log| placement.demerit(leader, log, 0));
             feeds[best.unwrap().index()] += 1;
         }
         assert_eq!(feeds, [0, 16, 0, 16, 16]);

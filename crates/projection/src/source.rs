@@ -3,6 +3,7 @@
 //! It moves only to a replica that has just shown that it holds the newest known commit point.
 //! So a dead replica never costs a pause, and in a partition the choice stays where it is.
 //! Of those that show it at about the same time, it takes the best by its [`Placement`].
+//! It takes a replica that has its fill of feeds only if nothing better has come for a while.
 
 use std::time::Duration;
 
@@ -45,6 +46,9 @@ const FAIR_BYTES_PER_MICROSECOND: u64 = 8;
 /// the others are first probed once more.
 const BID_WAIT: Duration = TICK;
 const FAR_BID_WAIT: Duration = PROBE_EVERY.saturating_add(BID_WAIT);
+/// The same for a crowded replica, unless the source is known to be gone. A source that is only late
+/// mostly catches up meanwhile.
+const CROWDED_BID_WAIT: Duration = MAX_PATIENCE;
 
 pub(crate) struct Source {
     logs: u8,
@@ -55,6 +59,8 @@ pub(crate) struct Source {
     current: LogId,
     /// The last time at which it was both heard and not behind. `None` once disconnected.
     healthy_at: Option<Time>,
+    /// Its connection has broken, or its entries were unsound, since it was last healthy.
+    is_distrusted: bool,
     /// The highest commit point known when it was last heard. It must have that by next time.
     owed: Position,
     /// The highest commit point that it has sent.
@@ -111,6 +117,7 @@ impl Source {
             current: placement.home(None),
             placement,
             healthy_at: Some(now),
+            is_distrusted: false,
             owed: Position::ORIGIN,
             commit: Position::ORIGIN,
             is_doubted: false,
@@ -160,8 +167,9 @@ impl Source {
         }
     }
 
+    /// The least that it can have, which is with no other feeds.
     fn demerit(&self, log: LogId) -> Demerit {
-        self.placement.demerit(self.leader, log)
+        self.placement.demerit(self.leader, log, 0)
     }
 
     /// The source sent something usable, and has committed up to `commit`, while some replica
@@ -172,6 +180,7 @@ impl Source {
                 self.stays_until = self.stays_until.max(now + RESTLESS);
             }
             (self.healthy_at, self.owed, self.arriving_since) = (Some(now), known, None);
+            self.is_distrusted = false;
         }
         if commit > self.commit {
             (self.commit, self.is_doubted) = (commit, false);
@@ -258,7 +267,7 @@ impl Source {
 
     pub fn distrust(&mut self, log: LogId) {
         if log == self.current {
-            self.healthy_at = None;
+            (self.healthy_at, self.is_distrusted) = (None, true);
         }
     }
 
@@ -354,21 +363,27 @@ impl Source {
         self.probe
     }
 
-    /// `log` answered the probe. Returns whether to pass that on to [`Self::offered`] now.
-    /// If not, [`Self::due_bid`] may return it later.
-    pub fn weigh(&mut self, now: Time, log: LogId) -> bool {
-        if log == self.current || !self.is_troubled(now) {
+    /// `log` answered the probe, and has so many other `feeds`. Returns whether to pass that on to
+    /// [`Self::offered`] now. If not, [`Self::due_bid`] may return it later.
+    pub fn weigh(&mut self, now: Time, log: LogId, feeds: usize) -> bool {
+        if log == self.current {
             return true;
         }
-        let theirs = self.demerit(log);
+        let is_shared_out = self.feed_from == FeedFrom::Followers;
+        let theirs =
+            self.placement.demerit(self.leader, log, if is_shared_out { feeds } else { 0 });
+        if !self.is_troubled(now) {
+            return !theirs.is_crowded || theirs.is_better_placed_than(self.demerit(self.current));
+        }
         let mut others = (0..self.logs).map(LogId).filter(|&it| it != self.current);
         let is_best = others.all(|other| theirs <= self.demerit(other));
         // Once the best have done no better, only the quickest is of use.
-        if is_best || self.has_tried_all(now) || planted("site-first-answer-wins") {
+        let is_quickest = self.has_tried_all(now) && !theirs.is_crowded;
+        if is_best || is_quickest || planted("site-first-answer-wins") {
             return true;
         }
-        let (best, _, since) = *self.bid.get_or_insert((theirs, log, now));
-        if theirs < best {
+        let (best, bidder, since) = *self.bid.get_or_insert((theirs, log, now));
+        if theirs < best || log == bidder {
             self.bid = Some((theirs, log, since));
         }
         false
@@ -378,7 +393,12 @@ impl Source {
     pub fn due_bid(&mut self, now: Time) -> Option<LogId> {
         let (best, log, since) = self.bid.take().filter(|_| self.is_troubled(now))?;
         let leaves_site = best.is_far && !self.demerit(self.current).is_far;
-        let is_due = now.since(since) >= if leaves_site { FAR_BID_WAIT } else { BID_WAIT };
+        let wait = match best.is_crowded {
+            true if !self.is_distrusted => CROWDED_BID_WAIT,
+            false if !leaves_site => BID_WAIT,
+            _ => FAR_BID_WAIT,
+        };
+        let is_due = now.since(since) >= wait;
         self.bid = (!is_due).then_some((best, log, since));
         is_due.then_some(log)
     }
@@ -415,7 +435,7 @@ impl Source {
             self.returned_at = Some(now);
         }
         (self.current, self.healthy_at, self.probe) = (log, Some(now), None);
-        (self.awaited, self.steady_since, self.score) = (None, None, 0);
+        (self.awaited, self.steady_since, self.score, self.is_distrusted) = (None, None, 0, false);
         (self.race, self.arriving_since, self.bid) = (Race::NotBefore(now), None, None);
         true
     }
@@ -530,6 +550,45 @@ mod tests {
                 }
             }
             assert_eq!(source.current(), expected);
+        }
+    }
+
+    /// That of the first of 48 projections, which is at home with log1 and turns first to log4.
+    fn one_of_a_crowd() -> Source {
+        let all = Vec::from_iter((0..48).map(ProjectionId));
+        let mut source = Source::new(&Config::new(ProjectionId(0), 5, all, 1), Time(0));
+        source.probe(Time(0), Some(LogId(4)), Position::ORIGIN, 1);
+        source
+    }
+
+    /// Its next source and the wait for that, when these replicas answer with these counts of feeds.
+    fn choice(is_gone: bool, answers: &[(u8, usize)]) -> Option<(u8, Duration)> {
+        let (mut source, began) = (one_of_a_crowd(), Time(0) + PATIENCE);
+        if is_gone {
+            source.distrust(source.current());
+        }
+        (0..100).find_map(|tick| {
+            let now = began + TICK * tick;
+            let at_once = answers.iter().find(|it| source.weigh(now, LogId(it.0), it.1));
+            let log = at_once.map(|it| it.0).or_else(|| Some(source.due_bid(now)?.0))?;
+            Some((log, now.since(began)))
+        })
+    }
+
+    #[test]
+    fn a_crowded_replica_is_taken_only_when_no_other_follower_answers() {
+        assert_eq!(choice(false, &[(1, 0), (3, 15)]), Some((3, Duration::ZERO)));
+        assert_eq!(choice(false, &[(1, 15), (3, 16)]), Some((1, BID_WAIT)));
+        assert_eq!(choice(false, &[(2, 16), (4, 0)]), Some((2, CROWDED_BID_WAIT)));
+        assert_eq!(choice(true, &[(2, 47)]), Some((2, FAR_BID_WAIT)));
+    }
+
+    #[test]
+    fn only_the_leader_is_left_for_a_crowded_home_while_it_feeds_well() {
+        for (current, leaves) in [(LogId(1), false), (LogId(4), true)] {
+            let mut source = Source { current, ..one_of_a_crowd() };
+            assert_eq!(source.weigh(Time(0), LogId(0), 16), leaves);
+            assert!(source.weigh(Time(0), LogId(0), 15));
         }
     }
 

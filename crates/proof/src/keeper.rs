@@ -110,7 +110,9 @@ impl Keeper {
 
     pub fn answer(&mut self, log: &dyn Entries, query: &Query) -> Result<Answer, TreeError> {
         self.noting(|it| match *query {
-            Query::Entries { .. } | Query::Cut | Query::Base { .. } => Ok(Answer::Unavailable),
+            Query::Entries { .. } | Query::Cut | Query::Base { .. } | Query::Feeds { .. } => {
+                Ok(Answer::Unavailable)
+            }
             Query::Root { size, is_disputed } => it.root(log, size, is_disputed),
             Query::Prove { size, root, claim } => {
                 if reach(&mut it.tree, log, size)?.root(log, size)? != root {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use daybook_format::parts::Offer;
 use daybook_format::probe::{planted, reached};
-use daybook_format::protocol::{FromLog, Leadership, Stretch};
+use daybook_format::protocol::{Answer, FromLog, Leadership, Stretch};
 use daybook_format::{Position, Time};
 
 use crate::ClientId;
@@ -41,6 +41,15 @@ struct Feed {
 impl Feeds {
     pub fn count(&self) -> usize {
         self.0.len()
+    }
+
+    /// Tells a projection that seeks a source whether this replica has `commit`, and how busy it is.
+    pub fn answer_probe(&self, core: &mut Core, client: ClientId, ask: u64, commit: Position) {
+        let answer = match core.me.confirmed && commit <= core.storage.commit() {
+            true => Answer::Feeds(self.0.keys().filter(|&&it| it != client).count()),
+            false => Answer::Unavailable,
+        };
+        core.out.client(client, FromLog::Answer { ask, answer });
     }
 
     pub fn follow(

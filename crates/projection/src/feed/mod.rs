@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_format::parts::Offer;
-use daybook_format::probe::reached;
-use daybook_format::protocol::{Query, Stretch, ToLog};
-use daybook_format::{Batch, Header, LogId, MAX_BODY_BYTES, Position, Time, Tip, codec::Decoder};
+use daybook_format::probe::{planted, reached};
+use daybook_format::protocol::{Answer, Query, Stretch, ToLog};
+use daybook_format::{
+    Batch, ClusterVersion, Header, LogId, MAX_BODY_BYTES, Position, Time, Tip, codec::Decoder,
+};
 use daybook_lock::Mutex;
 use daybook_store::Store;
 
@@ -93,7 +95,12 @@ impl Feed {
         }
         for log in self.source.probe(now, leader, commit, ask) {
             let ask = self.source.probe_number().unwrap_or(ask);
-            let query = Query::Entries { after: commit, last: commit };
+            let asks_load = shared.host.cluster_version() >= ClusterVersion::EIGHTH
+                && !planted("site-load-ignored");
+            let query = match asks_load {
+                true => Query::Feeds { commit },
+                false => Query::Entries { after: commit, last: commit },
+            };
             effects.push(Effect::ToLog(log, ToLog::Query { ask, query }));
         }
         if self.running.is_none() || now.since(self.reported_at) >= REPORT_EVERY {
@@ -126,9 +133,22 @@ impl Feed {
         catch_up.advance(shared.host.now(), effects);
     }
 
-    /// `log` holds the commit point that it was probed for.
-    pub fn offered(&mut self, shared: &Shared, now: Time, log: LogId, effects: &mut Vec<Effect>) {
-        if self.source.weigh(now, log) {
+    /// Takes any answer to a query. One to a probe may show that `log` could be the source.
+    pub fn answered(
+        &mut self,
+        shared: &Shared,
+        now: Time,
+        (log, ask): (LogId, u64),
+        answer: &Answer,
+        effects: &mut Vec<Effect>,
+    ) {
+        let feeds = match *answer {
+            Answer::Unavailable => return,
+            Answer::Feeds(feeds) => feeds,
+            // Before cluster version 8, a replica does not say.
+            _ => 0,
+        };
+        if self.source.probe_number() == Some(ask) && self.source.weigh(now, log, feeds) {
             self.try_source(shared, now, log, effects);
         }
     }
