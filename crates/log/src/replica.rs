@@ -1,6 +1,7 @@
 //! The replica as its driver sees it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_disk::{Disk, is_damage};
 use daybook_format::protocol::{Leadership, Stretch};
@@ -167,6 +168,11 @@ impl Replica {
     /// no longer counts, though its own status may still say that it is confirmed.
     pub fn has_retired(&self, id: LogId, incarnation: Incarnation) -> bool {
         self.running().is_some_and(|it| it.core.storage.incarnations.has_retired(id, incarnation))
+    }
+
+    /// How loosely it knows that peer's clock. It is zero if it has not read that.
+    pub fn clock_round_trip(&self, peer: LogId) -> Duration {
+        self.running().map(|it| it.core.clock.round_trip(peer)).unwrap_or_default()
     }
 
     /// After [`Input::HandOver`]: whether it has passed on the leadership and finished writing.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use daybook_format::probe::planted;
 use daybook_format::{LogId, Now, Time, Timestamp};
@@ -79,6 +80,12 @@ impl Clock {
                 TOLERANCE_MICROS - (now.since(heard) / DRIFT_DIVISOR).as_micros() as i64;
             (tolerance >= 0).then(|| (id, bounds.bears_out(tolerance)))
         })
+    }
+
+    /// The best round trip in which it has read that peer's clock, since that was set or drifted away.
+    pub fn round_trip(&self, peer: LogId) -> Duration {
+        let width = |it: &Peer| it.bounds.most.abs_diff(it.bounds.least);
+        Duration::from_micros(self.0.get(&peer).map_or(0, width))
     }
 
     /// How many peers' clocks have a say.

@@ -23,12 +23,26 @@ struct Delay {
     ended: Option<Time>,
 }
 
+/// The longest that a clog kept a message from one replica to another.
+struct Clog {
+    route: (usize, usize),
+    micros: i64,
+    ended: Time,
+}
+
+fn is_carried(read: Time, now: Time) -> bool {
+    now.0 as i64 - read.0 as i64 <= CARRIED_MICROS
+}
+
 pub struct Clocks {
     /// The furthest ahead of true time that each log replica's clock has ever been.
     ahead: Vec<i64>,
     /// The same behind.
     behind: Vec<i64>,
     delays: Vec<Delay>,
+    clogs: Vec<Clog>,
+    /// The round trips in which the replica that has just stepped says that it read each clock.
+    round_trips: Vec<i64>,
     /// The latest time in any entry that has been judged.
     judged: Timestamp,
 }
@@ -38,8 +52,10 @@ impl Clocks {
         let zeros = vec![0; usize::from(logs)];
         Self {
             ahead: zeros.clone(),
-            behind: zeros,
+            behind: zeros.clone(),
             delays: Vec::new(),
+            clogs: Vec::new(),
+            round_trips: zeros,
             judged: Timestamp::default(),
         }
     }
@@ -56,10 +72,37 @@ impl Clocks {
         }
     }
 
+    /// Call when a clog delivers messages, the first of which it has `kept` for so long.
+    pub fn end_clog(&mut self, (from, to): (LogId, LogId), now: Time, kept: Duration) {
+        self.clogs.retain(|it| is_carried(it.ended, now));
+        let (route, micros) = ((from.index(), to.index()), kept.as_micros() as i64);
+        self.clogs.push(Clog { route, micros, ended: now });
+    }
+
+    /// Call after each step of a replica, before its times are judged.
+    pub fn note_round_trips(&mut self, to: impl Fn(LogId) -> Duration) {
+        for (peer, micros) in (0..).map(LogId).zip(&mut self.round_trips) {
+            *micros = to(peer).as_micros() as i64;
+        }
+    }
+
+    /// The longest round trip in which the leader may have read that peer's clock. A clog counts only
+    /// until the leader has a better reading, which is usually at once.
+    fn round_trip(&self, leader: usize, peer: usize, now: Time) -> i64 {
+        let kept = |route| {
+            let clogs =
+                self.clogs.iter().filter(|it| it.route == route && is_carried(it.ended, now));
+            clogs.map(|it| it.micros).max().unwrap_or_default()
+        };
+        let slow = self.delay(leader, now) + self.delay(peer, now);
+        let clogged = slow + kept((leader, peer)) + kept((peer, leader));
+        slow.max(clogged.min(self.round_trips[peer]))
+    }
+
     /// The longest delay under which a clock that still has a say may have been read.
     fn delay(&self, replica: usize, now: Time) -> i64 {
-        let is_carried = |end: Time| now.0 as i64 - end.0 as i64 <= CARRIED_MICROS;
-        let counts = |it: &&Delay| it.replica == replica && it.ended.is_none_or(is_carried);
+        let counts =
+            |it: &&Delay| it.replica == replica && it.ended.is_none_or(|end| is_carried(end, now));
         self.delays.iter().filter(counts).map(|it| it.micros).max().unwrap_or_default()
     }
 
@@ -67,10 +110,10 @@ impl Clocks {
     /// Any majority may do so, but its nearest peer then binds the leader.
     fn tolerance(&self, leader: LogId, now: Time) -> i64 {
         let peers = (0..self.ahead.len()).filter(|&it| it != leader.index());
-        let mut delays: Vec<_> = peers.map(|it| self.delay(it, now)).collect();
-        delays.sort_unstable();
-        let nearest = delays.into_iter().rev().take(self.ahead.len() / 2).min();
-        TOLERANCE_MICROS.max(nearest.map_or(0, |it| it + self.delay(leader.index(), now)))
+        let mut trips: Vec<_> = peers.map(|it| self.round_trip(leader.index(), it, now)).collect();
+        trips.sort_unstable();
+        let nearest = trips.into_iter().rev().take(self.ahead.len() / 2).min();
+        TOLERANCE_MICROS.max(nearest.unwrap_or_default())
     }
 
     /// `wall` is what the replica's clock shows, and `latest` the latest time in any entry.
@@ -131,6 +174,18 @@ mod tests {
             times.map(|it| clocks.tolerance(LogId(0), Time(it))),
             [300_000, 150_000, 100_000]
         );
+    }
+
+    #[test]
+    fn a_clog_counts_only_on_the_leaders_links_and_until_it_has_a_better_reading() {
+        let tolerance = |from, read_in, at| {
+            let mut clocks = Clocks::new(3);
+            clocks.end_clog((LogId(from), LogId(2)), Time(0), Duration::from_millis(300));
+            clocks.note_round_trips(|_| Duration::from_millis(read_in));
+            clocks.tolerance(LogId(0), Time(at)) / 1000
+        };
+        assert_eq!([1, 250, 900].map(|read_in| tolerance(0, read_in, 1)), [100, 250, 300]);
+        assert_eq!([tolerance(1, 900, 1), tolerance(0, 900, 5_000_001)], [100, 100]);
     }
 
     #[test]

@@ -117,6 +117,7 @@ impl Checker {
             committed_term = Some(entry.header.term);
         }
         self.leaders.observe(id, replica, status, committed_term);
+        self.clocks.note_round_trips(|peer| replica.clock_round_trip(peer));
         self.clocks.observe(id, now, wall, self.log.latest_time);
     }
 

@@ -197,7 +197,7 @@ impl World {
     pub fn send(&mut self, from: Node, to: Node, work: impl Fn() -> Work) {
         for arrival in self.network.arrivals(&mut self.rng, self.now, (from, to), &work()) {
             if let Some(kept) = self.network.clogged.get_mut(&(from, to)) {
-                kept.push(work());
+                kept.push((self.now, work()));
             } else {
                 if arrival.since(self.now) > self.network.weather.latency * 2 {
                     self.delays_end = self.delays_end.max(arrival);
@@ -221,7 +221,12 @@ impl World {
 
     /// Delivers what a clog had kept, even if the route has been cut since.
     pub fn unclog(&mut self, route: Route) {
-        for work in self.network.clogged.remove(&route).unwrap_or_default() {
+        let kept = self.network.clogged.remove(&route).unwrap_or_default();
+        if let ((Node::Log(from), Node::Log(to)), Some(&(sent, _))) = (route, kept.first()) {
+            let ids = (self.logs[from].id, self.logs[to].id);
+            self.checker.borrow_mut().clocks.end_clog(ids, self.now, self.now.since(sent));
+        }
+        for (_, work) in kept {
             self.machine(route.0).heard_until = self.machine(route.0).heard_until.max(self.now);
             let event = Event::Work { node: route.1, life: None, work: Box::new(work) };
             self.schedule(Duration::ZERO, event);

@@ -56,8 +56,8 @@ impl Weather {
 pub struct Network {
     pub weather: Weather,
     pub cut: BTreeSet<Route>,
-    /// Routes that keep their messages until they are mended.
-    pub clogged: BTreeMap<Route, Vec<Work>>,
+    /// Routes that keep their messages until they are mended, each with the time when it was sent.
+    pub clogged: BTreeMap<Route, Vec<(Time, Work)>>,
     /// The bytes of entries that reach each of these projections in a second, from one replica.
     pub feed_rates: BTreeMap<Node, u32>,
     /// The rate at which replicas read old entries for these projections, and when each
