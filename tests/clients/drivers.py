@@ -88,7 +88,7 @@ def by_jdbc(port: int, user: str, password: str, is_binary: bool) -> Iterator[Ru
 
 @contextmanager
 def by_odbc(port: int, user: str, password: str) -> Iterator[Run]:
-    place = f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={port};Database=db"
+    place = f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={port};Database=daybook"
     login = f"{place};Uid={user};Pwd={{{password}}};SSLmode=disable;CommLog=0"
     with closing(pyodbc.connect(login, autocommit=True)) as db:
         # It keeps a statement prepared for as long as one cursor is given the same text.

@@ -71,7 +71,7 @@ def by_asyncpg(url: str, labels: list[str], sender: str, autocommit: bool) -> st
 
 def by_odbc(url: str, labels: list[str], sender: str, autocommit: bool) -> str:
     it = conninfo_to_dict(each_projection(url, False)[0])
-    place = f"Driver={{PostgreSQL Unicode}};Server={it['host']};Port={it['port']};Database=db"
+    place = f"Driver={{PostgreSQL Unicode}};Server={it['host']};Port={it['port']};Database=daybook"
     login = f"{place};Uid={it['user']};Pwd={{{it['password']}}};SSLmode=require;CommLog=0"
     with closing(pyodbc.connect(f"{login};UseServerSidePrepare=0", autocommit=autocommit)) as db:
         try:

@@ -27,7 +27,7 @@ NAMES = ["request_id", "reason", "person", "min_position", "as_of_position"]
 SETTINGS = "SELECT " + ", ".join(f"current_setting('daybook.{name}')" for name in NAMES)
 CONFIG = """
 [databases]
-* = host={host} port={port}
+* = host={host} port={port} dbname=daybook
 [pgbouncer]
 listen_addr = 127.0.0.1
 listen_port = {listen}

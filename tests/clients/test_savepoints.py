@@ -25,7 +25,7 @@ def test_psqlodbc_keeps_the_writes_before_an_error(
     db.execute("DROP TABLE IF EXISTS kept; CREATE TABLE kept (id INT PRIMARY KEY)")
     given = {name: str(value) for name, value in conninfo_to_dict(url).items()}
     host, port = (given[name].split(",")[0] for name in ("host", "port"))
-    place = f"Driver={{PostgreSQL Unicode}};Server={host};Port={port};Database=db"
+    place = f"Driver={{PostgreSQL Unicode}};Server={host};Port={port};Database=daybook"
     login = f"{place};Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0"
     with closing(pyodbc.connect(login)) as odbc:
         odbc.execute("INSERT INTO kept VALUES (1)")

@@ -13,7 +13,7 @@ from psycopg.conninfo import conninfo_to_dict
 from rig import Cluster, wait_for
 
 POOL = """[databases]
-* = host=127.0.0.1 port={to}
+* = host=127.0.0.1 port={to} dbname=daybook
 [pgbouncer]
 listen_addr = 127.0.0.1
 listen_port = {port}

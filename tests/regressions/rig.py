@@ -87,6 +87,7 @@ class Cluster:
     """`with Cluster() as c:` runs each node as its own process, named log1.. and proj1..
 
     `before_start` may edit `c.config` or the folders. `c.scratch` is for the script's own files.
+    `lock_lease` is the administrator's, for a script whose holders must outstay theirs.
     """
 
     def __init__(
@@ -94,6 +95,7 @@ class Cluster:
         logs: int = 1,
         projections: int = 1,
         before_start: Callable[["Cluster"], None] | None = None,
+        lock_lease: str | None = None,
     ) -> None:
         self.scratch = Path(tempfile.mkdtemp(prefix="daybook-repro-"))
         self.dir = self.scratch / "cluster"
@@ -106,6 +108,7 @@ class Cluster:
         self.ports |= {name: base + 100 + n for n, name in enumerate(self.logs)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.before_start = before_start
+        self.lock_lease = lock_lease
 
     def __enter__(self) -> Self:
         try:
@@ -119,6 +122,9 @@ class Cluster:
                 self.before_start(self)
             self.start(*self.ports)
             self.settle()
+            if self.lock_lease:
+                with self.connect() as admin:
+                    admin.execute(f"ALTER ROLE admin SET daybook.lock_lease = '{self.lock_lease}'")
         except BaseException:
             self.__exit__()
             raise

@@ -59,7 +59,7 @@ def by_psycopg(c: Cluster, work: Callable[[Db], object], **login: str) -> Sender
 def odbc(c: Cluster, options: str = "", autocommit: bool = False) -> closing[Any]:
     given = conninfo_to_dict(c.conninfo())
     login = (
-        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
         f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;{options}"
     )
     return closing(pyodbc.connect(login, autocommit=autocommit))

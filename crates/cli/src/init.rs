@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daybook_cluster::{Config, Home, Layout, Location, Settings};
+use daybook_cluster::{Config, DatabaseName, Home, Layout, Location, Settings};
 use daybook_node::{Founder, HeldHome, bundle};
 
 use crate::common::say;
@@ -28,13 +28,16 @@ pub struct Args {
     /// The addresses of proj1, proj2...
     #[arg(long = "projection", value_name = "HOST:PORT[@SITE]", num_args = 1.., required = true)]
     projections: Vec<Location>,
+    /// The name that clients connect to [default: daybook]
+    #[arg(long, value_name = "NAME")]
+    database: Option<DatabaseName>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let home = Home::in_folder(&args.dir)?;
     let layout = Layout::new(&args.logs, &args.projections);
     let held = HeldHome::take(&home, Founder::Init)?.with_bundles();
-    let config = daybook_node::create(&held, &layout, Settings::default())?;
+    let config = daybook_node::create(&held, &layout, Settings::for_database(args.database))?;
     hand_out(&home, &config);
     Ok(())
 }

@@ -23,6 +23,7 @@ use crate::status::sites;
 /// checkpoints and receipts still verify. Lay it out with the flags of `up` or those of `init`.
 #[derive(clap::Args)]
 #[command(mut_arg("dir", |dir| dir.default_value(None).required(true).help("A new folder")))]
+#[command(mut_arg("database", |it| it.help("The name that clients connect to [default: the old cluster's]")))]
 #[command(after_help = format!("Examples:\n  daybook restore --from /mnt/backup --keys OLD --dir NEW\n  \
     daybook restore --from s3://records/pharmacy --keys OLD --dir NEW --position 1204557310 \\
     --log l1:7400 l2:7400 l3:7400 --projection p1:7400 p2:7400\n\n{S3_HELP}"))]
@@ -96,12 +97,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     let (goal, is_local) = (restore.position(), args.log.is_empty());
+    let mut settings = restore.old_settings();
+    settings.database_name = args.local.database.clone().or(settings.database_name);
     let (layout, settings) = if is_local {
         let layout = args.local.layout()?;
-        let settings = shared_settings(restore.old_settings(), layout.projections.len());
+        let settings = shared_settings(settings, layout.projections.len());
         (layout, settings)
     } else {
-        (Layout::new(&args.log, &args.projection), restore.old_settings())
+        (Layout::new(&args.log, &args.projection), settings)
     };
 
     // On separate machines, the others copy the first one's store over the network.

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use daybook_format::{ClusterId, LogId, ProjectionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterError, Location, Member, Peer, PublicKey, Roster, Site, Sites};
+use crate::{
+    Address, ClusterError, DatabaseName, Location, Member, Peer, PublicKey, Roster, Site, Sites,
+};
 
 pub(crate) const CONFIG_VERSION: u32 = 1;
 pub const MAX_LOGS: usize = 7;
@@ -69,6 +71,9 @@ pub struct Settings {
     pub query_limit_seconds: u64,
     /// SQL sessions on one projection.
     pub max_connections: usize,
+    /// The name that clients connect to. A cluster from before 0.7.0 has none, and answers to any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub database_name: Option<DatabaseName>,
 }
 
 impl Default for Settings {
@@ -82,6 +87,7 @@ impl Default for Settings {
             read_window_mib: 1024,
             query_limit_seconds: 900,
             max_connections: 10_000,
+            database_name: None,
         }
     }
 }
@@ -95,6 +101,11 @@ fn is_usual_read_window(mib: &u64) -> bool {
 }
 
 impl Settings {
+    /// Those of a new cluster.
+    pub fn for_database(name: Option<DatabaseName>) -> Self {
+        Self { database_name: Some(name.unwrap_or_default()), ..Self::default() }
+    }
+
     fn check(&self) -> Result<(), ClusterError> {
         let within = |name, value: u64, least, most| {
             require(

@@ -165,11 +165,15 @@ impl Home {
     /// A libpq URL for the administrator. It has the role and password of `admin.url`, which the
     /// operator may have changed, or else the first ones.
     pub fn admin_url(&self, hosts: &[Address]) -> Result<String, ClusterError> {
+        self.admin_url_in(&self.config()?, hosts)
+    }
+
+    fn admin_url_in(&self, config: &Config, hosts: &[Address]) -> Result<String, ClusterError> {
         let saved = fs::read_to_string(self.admin_url_path()).unwrap_or_default();
         let login = saved.split_once("://").and_then(|(_, rest)| rest.split_once('@'));
         match login.filter(|(login, _)| login.contains(':')) {
-            Some((login, _)) => Ok(self.url_with(login, hosts)),
-            None => Ok(self.url_with(&self.first_login()?, hosts)),
+            Some((login, _)) => Ok(self.url_with(config, login, hosts)),
+            None => Ok(self.url_with(config, &self.first_login()?, hosts)),
         }
     }
 
@@ -179,21 +183,22 @@ impl Home {
         Ok(format!("{ADMIN_ROLE}:{password}"))
     }
 
-    fn url_with(&self, login: &str, hosts: &[Address]) -> String {
+    fn url_with(&self, config: &Config, login: &str, hosts: &[Address]) -> String {
+        let database = config.settings.database_name.clone().unwrap_or_default();
         let hosts = hosts.iter().map(Address::to_string).collect::<Vec<_>>().join(",");
         let ca = self.ca_path();
         let ca = percent_encode(ca.as_os_str().as_encoded_bytes(), ESCAPED_IN_URL);
-        format!("postgresql://{login}@{hosts}/daybook?sslmode=verify-full&sslrootcert={ca}")
+        format!("postgresql://{login}@{hosts}/{database}?sslmode=verify-full&sslrootcert={ca}")
     }
 
     /// For a new cluster, whose folder may hold an earlier one's `admin.url`.
     pub fn save_first_admin_url(&self, config: &Config) -> Result<(), ClusterError> {
-        let url = self.url_with(&self.first_login()?, &config.layout().projections);
+        let url = self.url_with(config, &self.first_login()?, &config.layout().projections);
         Self::write(&self.admin_url_path(), format!("{url}\n").as_bytes())
     }
 
     pub fn save_admin_url(&self, config: &Config) -> Result<(), ClusterError> {
-        let url = self.admin_url(&config.layout().projections)?;
+        let url = self.admin_url_in(config, &config.layout().projections)?;
         Self::write(&self.admin_url_path(), format!("{url}\n").as_bytes())
     }
 

@@ -84,8 +84,8 @@ impl Extensions for PgCatalog {
     }
 }
 
-/// The schema, name and query of each view.
-fn views() -> impl Iterator<Item = ((&'static str, &'static str), &'static str)> {
+/// The schema, name and query of each view. They call some functions that only a session has.
+pub fn views() -> impl Iterator<Item = ((&'static str, &'static str), &'static str)> {
     include_str!("views.sql").split("\nCREATE VIEW ").skip(1).filter_map(|statement| {
         let (name, query) = statement.split_once(" AS\n")?;
         Some((name.split_once('.')?, query))
@@ -114,6 +114,8 @@ pub struct Listing<'a> {
 pub trait Server: Sync {
     fn names(&self) -> &dyn Extensions;
     fn edition(&self) -> Result<Edition>;
+    /// The database's name.
+    fn database(&self) -> &str;
 }
 
 impl Host for Listing<'_> {
@@ -139,23 +141,5 @@ impl Host for Listing<'_> {
             }
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use daybook_query::{Binder, parse_query};
-
-    use super::*;
-
-    #[test]
-    fn every_view_binds() {
-        assert_eq!(views().count(), include_str!("views.sql").matches("CREATE VIEW").count());
-        for (name, query) in views() {
-            let catalog = Catalog::default();
-            let mut binder = Binder::new(&catalog, &PgCatalog, Vec::new());
-            let bound = binder.query(&parse_query(query).unwrap());
-            assert_eq!(bound.err().map(|error| error.to_string()), None, "{name:?}");
-        }
     }
 }

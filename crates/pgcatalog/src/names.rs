@@ -40,6 +40,8 @@ impl ObjectNames for Names {
             }
             _ => {
                 let bare = name.strip_prefix("pg_catalog.").unwrap_or(name);
+                // `regprocedure` gives the arguments too. No two of these share a name.
+                let bare = bare.split_once('(').map_or(bare, |(name, _)| name.trim_end());
                 let found = procedures::all().find(|it| it.1 == bare).map(|it| it.0);
                 found.ok_or_else(|| SqlError::unsupported(format_args!("looking up a {ty}")))
             }

@@ -166,8 +166,10 @@ pub fn default_acl(listing: Listing, args: &[Value]) -> Result<Value> {
 }
 
 pub fn has_table_privilege(listing: Listing, args: &[Value]) -> Result<Value> {
-    match args[args.len() - 2].as_int().and_then(|oid| listing.relation(oid)) {
-        Some(relation) => listing.holds_any((Some(relation.id()), &[]), args, Privileges::ON_TABLE),
+    let holder =
+        |oid| listing.relation(oid).map(|it| it.id()).or_else(|| listing.holder_of_sequence(oid));
+    match args[args.len() - 2].as_int().and_then(holder) {
+        Some(id) => listing.holds_any((Some(id), &[]), args, Privileges::ON_TABLE),
         None => Ok(Value::Null),
     }
 }

@@ -85,10 +85,19 @@ impl<'a> Listing<'a> {
         self.relations().flat_map(sequences)
     }
 
+    fn find_sequence(self, oid: Oid) -> Option<Sequence<'a>> {
+        let holders = Self { sought: Some(oid), ..self }.sought_relations();
+        holders.flat_map(sequences).find(|it| it.oid == oid)
+    }
+
+    /// The relation whose grants count for it.
+    pub(crate) fn holder_of_sequence(self, oid: Oid) -> Option<Space> {
+        self.find_sequence(oid).map(|it| it.holder)
+    }
+
     /// To know its value takes `USAGE` on its schema.
     pub fn sequence(self, oid: Oid) -> Result<Option<Sequence<'a>>> {
-        let holders = Self { sought: Some(oid), ..self }.sought_relations();
-        let found = holders.flat_map(sequences).find(|it| it.oid == oid);
+        let found = self.find_sequence(oid);
         if let Some(schema) = found.as_ref().and_then(|it| self.today.schema_of(it.holder)) {
             self.today.check_schema(self.role, schema, Privileges::USAGE)?;
         }

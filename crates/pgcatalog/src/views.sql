@@ -27,6 +27,16 @@ CREATE VIEW pg_catalog.pg_statio_all_tables AS
 SELECT oid AS relid, pg_schema_name(relnamespace) AS schemaname,
        relname FROM pg_class WHERE relkind = 'r';
 
+CREATE VIEW pg_catalog.pg_sequences AS
+SELECT pg_schema_name(relnamespace) AS schemaname, relname AS sequencename,
+       pg_get_userbyid(relowner) AS sequenceowner, seqtypid::regtype AS data_type,
+       seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
+       seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size,
+       CASE WHEN has_table_privilege(c.oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')
+            THEN pg_sequence_last_value(c.oid)
+       END AS last_value
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid;
+
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
        rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
@@ -34,25 +44,25 @@ SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper
 FROM pg_roles WHERE rolcanlogin;
 
 CREATE VIEW information_schema.schemata AS
-SELECT 'daybook'::name AS catalog_name, nspname AS schema_name,
+SELECT current_database() AS catalog_name, nspname AS schema_name,
        pg_get_userbyid(nspowner) AS schema_owner
 FROM pg_namespace;
 
 CREATE VIEW information_schema.tables AS
-SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+SELECT current_database() AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
        CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
 FROM pg_class WHERE relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.views AS
-SELECT 'daybook'::name AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
        definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable,
        'NO' AS is_insertable_into
 FROM pg_views;
 
 CREATE VIEW information_schema.columns AS
-SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+SELECT current_database() AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
        attname AS column_name, attnum::int4 AS ordinal_position,
        CASE attgenerated WHEN '' THEN adbin END AS column_default,
@@ -75,7 +85,7 @@ SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_s
        CASE WHEN typname = 'date' THEN 0
             WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6)
        END AS datetime_precision,
-       NULL::name AS collation_name, domain_name, 'daybook'::name AS udt_catalog,
+       NULL::name AS collation_name, domain_name, current_database() AS udt_catalog,
        pg_schema_name(typnamespace) AS udt_schema, typname AS udt_name,
        CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity,
        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT'
@@ -94,8 +104,8 @@ LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'v') AND has_column_privilege(c.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES');
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
-       conname AS constraint_name, 'daybook'::name AS table_catalog,
+SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
+       conname AS constraint_name, current_database() AS table_catalog,
        pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
        CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'c' THEN 'CHECK'
@@ -107,13 +117,13 @@ SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS co
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
 CREATE VIEW information_schema.check_constraints AS
-SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
+SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
        conname AS constraint_name, '(' || conbin || ')' AS check_clause
 FROM pg_constraint WHERE contype = 'c';
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
-       conname AS constraint_name, 'daybook'::name AS table_catalog,
+SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
+       conname AS constraint_name, current_database() AS table_catalog,
        pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name, attname AS column_name,
        array_position(conkey, attnum) AS ordinal_position,
@@ -125,9 +135,9 @@ JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 WHERE contype IN ('p', 'u', 'f');
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT 'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+SELECT current_database() AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
-       attname AS column_name, 'daybook'::name AS constraint_catalog,
+       attname AS column_name, current_database() AS constraint_catalog,
        pg_schema_name(connamespace) AS constraint_schema, conname AS constraint_name
 FROM pg_constraint
 JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
@@ -136,8 +146,8 @@ JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey
 CREATE VIEW information_schema.referential_constraints AS
 WITH actions (letter, words) AS
   (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET NULL'))
-SELECT 'daybook'::name AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
-       conname AS constraint_name, 'daybook'::name AS unique_constraint_catalog,
+SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
+       conname AS constraint_name, current_database() AS unique_constraint_catalog,
        pg_schema_name(relnamespace) AS unique_constraint_schema, relname AS unique_constraint_name,
        'NONE' AS match_option, u.words AS update_rule, d.words AS delete_rule
 FROM pg_constraint
@@ -148,7 +158,7 @@ JOIN actions d ON d.letter = confdeltype::text;
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(relowner) AS grantor,
        g.grantee,
-       'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       current_database() AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name,
        privilege AS privilege_type,
        CASE WHEN g.grantee = pg_get_userbyid(relowner) THEN 'YES' ELSE 'NO' END AS is_grantable
@@ -169,7 +179,7 @@ FROM pg_catalog.pg_policy JOIN pg_catalog.pg_class c ON c.oid = polrelid;
 
 CREATE VIEW information_schema.column_privileges AS
 SELECT DISTINCT pg_get_userbyid(relowner) AS grantor, g.grantee,
-       'daybook'::name AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
+       current_database() AS table_catalog, pg_schema_name(relnamespace) AS table_schema,
        relname AS table_name, attname AS column_name, privilege AS privilege_type,
        CASE WHEN g.grantee = pg_get_userbyid(relowner) THEN 'YES' ELSE 'NO' END AS is_grantable
 FROM (SELECT relid, attnum, grantee, privilege FROM pg_catalog.pg_column_grants

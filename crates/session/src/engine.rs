@@ -60,6 +60,8 @@ pub struct Options {
     pub name: String,
     /// What it calls all of the cluster's projections.
     pub projections: Vec<String>,
+    /// The name that clients must ask for. Without one, any will do.
+    pub database_name: Option<String>,
     /// Reads wait once this much of the read log has not committed.
     pub read_log_bytes: usize,
     /// How much of it the stores keep. Older records are read from the log.
@@ -99,6 +101,7 @@ impl Default for Options {
             receipt_key: None,
             name: String::new(),
             projections: Vec::new(),
+            database_name: None,
             read_log_bytes: 64 << 20,
             read_window_bytes: 1 << 30,
             disk: None,
@@ -108,6 +111,13 @@ impl Default for Options {
             memory_id: 0,
             witnesses: None,
         }
+    }
+}
+
+impl Options {
+    /// What `current_database()` gives.
+    pub(crate) fn database(&self) -> &str {
+        self.database_name.as_deref().unwrap_or("daybook")
     }
 }
 
@@ -158,6 +168,7 @@ impl Engine {
             is_log_still: AtomicBool::new(false),
             seen_version: AtomicU8::new(0),
             writer: Writer::new(projection.clone(), key.clone())
+                .with_database(options.database())
                 .with_settings(|name, value| Settings::default().set_for_role(name, value)),
             secret: hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()),
             catalogs: CatalogCache::beside(options.limits.process_memory_bytes),

@@ -74,17 +74,29 @@ impl Login {
     }
 
     /// The client has proved its password. `asked` are the settings that it wants to start with.
-    pub fn accept(mut self, asked: &[(String, String)]) -> Result<Session> {
+    pub fn accept(self, asked: &[(String, String)]) -> Result<Session> {
+        self.accept_to("", asked)
+    }
+
+    fn accept_to(mut self, database: &str, asked: &[(String, String)]) -> Result<Session> {
         let Some(role) = self.valid_role() else { return Err(self.refuse()) };
         let caller = Arc::clone(&self.seat.0);
         caller.witness(Event::Login);
-        open(self.seat, &role, asked).inspect_err(|error| caller.witness_ending(error, ""))
+        let named = check_database(&caller.engine.0, database, &role);
+        named
+            .and_then(|()| open(self.seat, &role, asked))
+            .inspect_err(|error| caller.witness_ending(error, ""))
     }
 
     /// [`Login::accept`], once the login's record is safe. Even a refused setting confirms a password.
     pub async fn admit(self, asked: &[(String, String)]) -> Result<Session> {
+        self.admit_to("", asked).await
+    }
+
+    /// The same, for a client that names a database. An empty name stands for the role's own.
+    pub async fn admit_to(self, database: &str, asked: &[(String, String)]) -> Result<Session> {
         let caller = Arc::clone(&self.seat.0);
-        let session = self.accept(asked);
+        let session = self.accept_to(database, asked);
         caller.wait_for_records().await.and(session)
     }
 
@@ -124,6 +136,19 @@ impl Login {
         let message = format!("password authentication failed for user \"{}\"", self.role());
         SqlError::new(SqlState::INVALID_PASSWORD, message)
     }
+}
+
+/// Every name would reach the same tables. So a client that means some other database, as a
+/// framework's tests do, must not get in.
+fn check_database(shared: &Shared, asked: &str, role: &Role) -> Result<()> {
+    let Some(own) = &shared.options.database_name else { return Ok(()) };
+    if [own, "postgres", &role.name, ""].contains(&asked) {
+        return Ok(());
+    }
+    let message = format!("database \"{asked}\" does not exist");
+    Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message).with_hint(format!(
+        "A cluster has one database, and this one's is \"{own}\". Give tests a cluster of their own."
+    )))
 }
 
 pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Result<Session> {

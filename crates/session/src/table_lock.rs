@@ -1,5 +1,7 @@
 //! `LOCK TABLE`. Readers never wait, so a mode decides only which writers and locks do.
 
+use std::time::Duration;
+
 use daybook_catalog::{Catalog, Privileges, RoleId, SearchPath, split_name};
 use daybook_format::Space;
 use daybook_projection::Lock;
@@ -53,8 +55,8 @@ impl TableLock {
     }
 
     /// Others write where the `committed` catalog has the rows, whatever the transaction has done.
-    pub fn lock(&self, table: Space, committed: &Catalog) -> Option<Lock> {
+    pub fn lock(&self, table: Space, committed: &Catalog, lease: Duration) -> Option<Lock> {
         let rows = committed.table_by_id(table)?.space();
-        Some(Lock::space(rows, self.mode == LockMode::Exclusive, self.may_wait))
+        Some(Lock::space(rows, self.mode == LockMode::Exclusive, self.may_wait, lease))
     }
 }

@@ -8,12 +8,11 @@ use daybook_projection::Input;
 use rand::Rng;
 
 use crate::profile::up_to;
-use crate::workload::{Manner, Outcome, Program, Receipt, Statement};
+use crate::workload::{Manner, Outcome, Program, ROW_LEASE, Receipt, Statement};
 use crate::world::{Node, Work, World};
 
 const CLIENTS: usize = 6;
 const HICCUPS: usize = 6;
-const ROW_LEASE: Duration = Duration::from_secs(2);
 /// Well within the silence that ends a place, and well past the lease of a brief claim.
 const LONGEST_STALL: Duration = Duration::from_millis(400);
 

@@ -165,6 +165,8 @@ pub enum Opening {
 
 pub struct Startup {
     pub role: String,
+    /// Empty if it names none.
+    pub database: String,
     pub settings: Vec<(String, String)>,
     /// Requests for protocol extensions, of which none is known.
     pub unknown_options: Vec<String>,
@@ -190,6 +192,7 @@ impl Opening {
 impl Startup {
     fn decode(mut fields: Fields<'_>, is_newer: bool) -> Result<Self> {
         let (mut role, mut settings, mut unknown_options) = (None, Vec::new(), Vec::new());
+        let mut database = String::new();
         loop {
             let name = fields.text()?;
             if name.is_empty() {
@@ -197,8 +200,8 @@ impl Startup {
             }
             match (name, fields.text()?) {
                 ("user", value) => role = Some(value.to_owned()),
-                // A cluster is one database, by whatever name.
-                ("database", _) | ("replication", "false" | "off" | "no" | "0") => {}
+                ("database", value) => database = value.to_owned(),
+                ("replication", "false" | "off" | "no" | "0") => {}
                 ("replication", _) => return Err(SqlError::unsupported("streaming replication")),
                 // Settings that are named directly win, so these go first.
                 ("options", value) => drop(settings.splice(..0, command_line_settings(value)?)),
@@ -210,7 +213,7 @@ impl Startup {
             let code = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
             SqlError::new(code, "the startup message names no user")
         })?;
-        Ok(Self { role, settings, unknown_options, is_newer })
+        Ok(Self { role, database, settings, unknown_options, is_newer })
     }
 }
 

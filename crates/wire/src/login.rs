@@ -128,7 +128,7 @@ impl Door {
         dismissal: Option<&'static str>,
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<Option<Session>, Fault> {
-        let Startup { role, settings, unknown_options, is_newer } =
+        let Startup { role, database, settings, unknown_options, is_newer } =
             match read_opening(stream).await? {
                 Opening::Startup(startup) => startup,
                 Opening::Cancel(key) => {
@@ -169,7 +169,7 @@ impl Door {
         // The rest is mostly waiting, which after wrong passwords takes seconds.
         drop(turn);
         let (login, server_final) = login.judge(|| exchange.finish(&client_final)).await?;
-        let mut session = login.admit(&settings).await?;
+        let mut session = login.admit_to(&database, &settings).await?;
         out.authentication(Authentication::Final(&server_final));
         out.welcome(&mut session);
         out.send(stream).await?;

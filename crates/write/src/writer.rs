@@ -28,6 +28,8 @@ pub struct Writer {
     pub(crate) catalogs: Arc<CatalogCache>,
     pub(crate) sweep: Mutex<sweep::Progress>,
     pub(crate) check_setting: SettingCheck,
+    /// What a grant may call the database, besides `daybook`.
+    pub(crate) database: String,
 }
 
 /// Refuses a name and value that a session could not start with.
@@ -149,6 +151,7 @@ impl Writer {
             catalogs: Arc::default(),
             sweep: Mutex::default(),
             check_setting: |_, _| Err(SqlError::unsupported("ALTER ROLE ... SET")),
+            database: String::new(),
         }
     }
 
@@ -156,6 +159,11 @@ impl Writer {
     #[must_use]
     pub fn with_settings(self, check_setting: SettingCheck) -> Self {
         Self { check_setting, ..self }
+    }
+
+    #[must_use]
+    pub fn with_database(self, name: &str) -> Self {
+        Self { database: name.into(), ..self }
     }
 
     /// The part of [`Writer::follow_up`] that only waits, and so needs no thread. One wait

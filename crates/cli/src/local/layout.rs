@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use daybook_cluster::{
-    Address, Authority, CERTIFICATE_DAYS, Config, Home, Layout, Membership, Peer, Settings, Site,
+    Address, Authority, CERTIFICATE_DAYS, Config, DatabaseName, Home, Layout, Membership, Peer,
+    Settings, Site,
 };
 use daybook_node::HeldHome;
 use daybook_node::advice::RENEW_WITHIN_SECONDS;
@@ -39,6 +40,9 @@ pub struct LocalArgs {
     /// projections in turn. It adds no delay between them
     #[arg(long, value_name = "SITE,...", value_delimiter = ',')]
     pub sites: Vec<Site>,
+    /// The name that clients of a new cluster connect to [default: daybook]
+    #[arg(long, value_name = "NAME")]
+    pub database: Option<DatabaseName>,
 }
 
 impl LocalArgs {
@@ -62,7 +66,10 @@ impl LocalArgs {
             return self.reopen(home).await;
         }
         let layout = self.layout()?;
-        let settings = shared_settings(Settings::default(), layout.projections.len());
+        let settings = shared_settings(
+            Settings::for_database(self.database.clone()),
+            layout.projections.len(),
+        );
         Ok(daybook_node::create(held, &layout, settings)?)
     }
 
@@ -83,6 +90,11 @@ impl LocalArgs {
                     && !layout.sites.is_empty(),
             "the cluster in {dir} was not made with those sites; leave out --sites, or change \
              them with `daybook member site`"
+        );
+        ensure!(
+            self.database.is_none() || self.database == config.settings.database_name,
+            "the cluster in {dir} was not made with that name; leave out --database, or set \
+             database_name in its cluster.toml"
         );
         ensure!(
             layout.addresses().all(Address::is_loopback),

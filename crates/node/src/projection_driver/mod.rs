@@ -358,6 +358,7 @@ fn session_options(settings: &Settings) -> daybook_session::Options {
         );
     }
     let mut options = daybook_session::Options { max_connections, ..plan.session_options() };
+    options.database_name = settings.database_name.as_ref().map(ToString::to_string);
     options.scratch.bytes = settings.query_disk_mib << 20;
     options.scratch.files = Descriptors::of_process().spill_files;
     options.read_window_bytes = settings.read_window_mib << 20;

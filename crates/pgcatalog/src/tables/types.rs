@@ -32,12 +32,12 @@ pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_database",
         oid: 1262,
-        columns: "oid oid = 16384, datname name = daybook, datdba oid = 10, encoding int4 = 6,
+        columns: "oid oid = 16384, datname name, datdba oid = 10, encoding int4 = 6,
             datlocprovider char = c, datistemplate bool = f, datallowconn bool = t,
             datconnlimit int4 = -1, dattablespace oid = 1663, datcollate text = C,
             datctype text = C.UTF-8, daticulocale text = null, datacl text[] = null;
             datfrozenxid oid = 0, datminmxid oid = 0, datcollversion text = null",
-        rows: single,
+        rows: |listing| rows([row![listing.server.map(|it| it.database())]]),
     },
     Declaration {
         name: "pg_tablespace",

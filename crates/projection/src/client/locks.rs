@@ -15,8 +15,7 @@ use daybook_store::Reader;
 use super::attempts::{Attempts, Finish};
 use crate::{Awaited, CommitError, TICK, Transaction};
 
-/// The longest that a lock keeps another transaction waiting, besides the network's part.
-const ROW_LEASE: Duration = Duration::from_secs(2);
+/// The shortest lease that a lock on a table has.
 const TABLE_LEASE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
@@ -30,15 +29,23 @@ impl Lock {
     /// The most rows that are granted at once.
     pub const MAX_ROWS: usize = MAX_SPANS;
 
-    pub fn row(key: &[u8], may_wait: bool) -> Self {
-        let span = Span { range: KeyRange::single(key), access: Access::Both };
-        Self { span, lease: ROW_LEASE, may_wait }
+    /// A lease that no transaction outlasts.
+    pub const ENDLESS: Duration = Duration::from_secs(1 << 31);
+
+    /// Holds back the row's writers and, if it is exclusive, any other lock on it. The lease is the
+    /// longest that it keeps them waiting, besides the network's part.
+    pub fn row(key: &[u8], is_exclusive: bool, may_wait: bool, lease: Duration) -> Self {
+        Self::new(KeyRange::single(key), is_exclusive, may_wait, lease)
     }
 
-    /// Holds back the space's writers and, if it is exclusive, any other lock there.
-    pub fn space(space: Space, is_exclusive: bool, may_wait: bool) -> Self {
+    /// The same for a whole space.
+    pub fn space(space: Space, is_exclusive: bool, may_wait: bool, lease: Duration) -> Self {
+        Self::new(space.range(), is_exclusive, may_wait, lease.max(TABLE_LEASE))
+    }
+
+    fn new(range: KeyRange, is_exclusive: bool, may_wait: bool, lease: Duration) -> Self {
         let access = if is_exclusive { Access::Both } else { Access::Read };
-        Self { span: Span { range: space.range(), access }, lease: TABLE_LEASE, may_wait }
+        Self { span: Span { range, access }, lease, may_wait }
     }
 }
 

@@ -51,13 +51,14 @@ impl Attempts {
     }
 
     /// [`Attempts::claim`], which gives [`Denial::Taken`] once the client's lock timeout has passed.
+    /// A timeout that is longer than the wait limit takes that limit's place, for this wait alone.
     pub(super) async fn claim_in_time(
         &mut self,
         claim: Claim,
         longest: Duration,
     ) -> Result<Grant, Denial> {
         let timeout = self.waits.client.as_ref().and_then(|client| client.lock_timeout());
-        let Some(timeout) = timeout.filter(|&timeout| claim.may_wait && timeout < longest) else {
+        let Some(timeout) = timeout.filter(|_| claim.may_wait) else {
             return self.claim(claim, longest).await;
         };
         // The way to the leader is no wait for a lock, so first ask whether anyone holds it.
@@ -66,7 +67,11 @@ impl Attempts {
             answer => return answer,
         };
         let started = self.waits.now();
-        match self.claim_within(claim, timeout).await {
+        let answer = match timeout < longest {
+            true => self.claim_within(claim, timeout).await,
+            false => self.claim_beyond_limit(claim, timeout).await,
+        };
+        match answer {
             Err(Denial::Ended) if self.waits.now().since(started) >= timeout => Err(taken),
             answer => answer,
         }

@@ -10,7 +10,7 @@ use daybook_format::{Position, Proposal, Refusal, Space, Time};
 use daybook_store::{Reader, View};
 
 use super::attempts::Attempts;
-use crate::desk::{Call, Desk, MAX_RUNNING, Permit, Proposed, Seat, Verdict};
+use crate::desk::{Call, Desk, MAX_RUNNING, Permit, Proposed, Reply, Seat, Verdict};
 use crate::{Ack, ReadError, Transaction};
 
 /// After this many speculative runs, a transaction waits for committed rows, which cannot fail it.
@@ -56,13 +56,30 @@ impl Attempts {
         claim: Claim,
         longest: Duration,
     ) -> Result<Grant, Denial> {
-        let (place, now) = (&mut self.queueing.place, self.waits.now());
-        let reply = self.waits.leave(|desk| {
-            let place = *place.get_or_insert_with(|| desk.places().open());
-            desk.places().claim(place, claim, now + longest.min(self.waits.left()))
-        });
+        let now = self.waits.now();
+        let reply = self.leave_claim(claim, now + longest.min(self.waits.left()));
         let answer = self.waits.wait_for_turn(reply, now);
         answer.await.unwrap_or(Err(Denial::Ended)).inspect_err(|_| self.leave_unless_locked())
+    }
+
+    /// The same, for a wait that takes nothing from the wait limit.
+    pub(super) async fn claim_beyond_limit(
+        &mut self,
+        claim: Claim,
+        longest: Duration,
+    ) -> Result<Grant, Denial> {
+        let now = self.waits.now();
+        let reply = self.leave_claim(claim, now + longest);
+        let answer = self.waits.apart().wait_for_turn(reply, now).await;
+        answer.unwrap_or(Err(Denial::Ended)).inspect_err(|_| self.leave_unless_locked())
+    }
+
+    fn leave_claim(&mut self, claim: Claim, deadline: Time) -> Reply<Result<Grant, Denial>> {
+        let place = &mut self.queueing.place;
+        self.waits.leave(|desk| {
+            let place = *place.get_or_insert_with(|| desk.places().open());
+            desk.places().claim(place, claim, deadline)
+        })
     }
 
     /// A claim that lasts for `work` and the journeys around it.

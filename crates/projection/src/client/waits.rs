@@ -42,6 +42,11 @@ impl Waits {
         (self.client, self.own) = (Some(client), Duration::ZERO);
     }
 
+    /// A copy whose waits are taken from nobody's count. A cancel still ends them.
+    pub fn apart(&self) -> Self {
+        Self { own: Duration::MAX, ..self.clone() }
+    }
+
     /// The client has started on another statement. This adds no time.
     pub fn note_statement(&mut self, limit: Duration) {
         self.own = self.own.saturating_sub(std::mem::take(&mut self.extra));

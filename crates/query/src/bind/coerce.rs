@@ -229,6 +229,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn operator(&mut self, symbol: &str, args: Vec<Typed>) -> Result<Typed> {
+        let reads_json = symbol.starts_with("->") && args[0].ty == Type::Json;
+        self.check_seventh_has(reads_json, "reading a part of json")?;
         self.apply(Function::operator(symbol, &types_of(&args))?, args)
     }
 }

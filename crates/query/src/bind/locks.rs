@@ -1,4 +1,4 @@
-//! `FOR UPDATE`: which tables it is about, and their keys. The caller locks the rows.
+//! `FOR UPDATE` and `FOR SHARE`: which tables they are about, and their keys. The caller locks the rows.
 
 use daybook_value::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, LockClause, LockType, NonBlock, TableFactor};
@@ -7,10 +7,11 @@ use super::scope::Column;
 use super::{Binder, RelationUse, qualified_name};
 use crate::{Plan, identifier};
 
-/// A table of `FOR UPDATE`.
+/// A table of `FOR UPDATE` or `FOR SHARE`.
 #[derive(Clone, Debug)]
 pub struct Locked {
     pub table: RelationUse,
+    pub is_exclusive: bool,
     pub may_wait: bool,
 }
 
@@ -35,10 +36,10 @@ impl Binder<'_> {
         if is_grouped || select.distinct.is_some() || !level.windows.is_empty() {
             return Err(SqlError::unsupported("FOR UPDATE with DISTINCT, grouping or a window"));
         }
-        let LockClause { lock_type: LockType::Update, of, nonblock: None | Some(NonBlock::Nowait) } =
-            clause
-        else {
-            return Err(SqlError::unsupported(clause).with_hint("Use a plain FOR UPDATE."));
+        let LockClause { of, nonblock: None | Some(NonBlock::Nowait), .. } = clause else {
+            return Err(
+                SqlError::unsupported(clause).with_hint("Wait for the rows, or use NOWAIT.")
+            );
         };
         let only = of.as_ref().map(qualified_name).transpose()?.map(|(_, name)| name);
         let mut keys = Vec::new();
@@ -46,7 +47,7 @@ impl Binder<'_> {
             let later = from.joins.iter().map(|join| (&join.relation, Some(&join.join_operator)));
             let earlier = keys.len();
             for (factor, joined_by) in [(&from.relation, None)].into_iter().chain(later) {
-                keys.extend(self.lock(factor, only.as_deref(), clause.nonblock.is_none())?);
+                keys.extend(self.lock(factor, only.as_deref(), clause)?);
                 // Such a join carries only columns, and no keys.
                 if matches!(joined_by, Some(ast::JoinOperator::FullOuter(_)))
                     && keys.len() > earlier
@@ -67,7 +68,7 @@ impl Binder<'_> {
         &mut self,
         factor: &TableFactor,
         only: Option<&str>,
-        may_wait: bool,
+        clause: &LockClause,
     ) -> Result<Option<Column>> {
         let refusal = || SqlError::unsupported("FOR UPDATE of anything but a table");
         let TableFactor::Table { name, alias, args: None, .. } = factor else {
@@ -84,7 +85,8 @@ impl Binder<'_> {
         let (slots, id) = named.slots.zip(named.table).ok_or_else(refusal)?;
         let is_it = |used: &&RelationUse| used.id == id && used.through.is_none();
         let table = self.relations.iter().find(is_it).cloned().ok_or_else(refusal)?;
-        self.locked.push(Locked { table, may_wait });
+        let is_exclusive = clause.lock_type == LockType::Update;
+        self.locked.push(Locked { table, is_exclusive, may_wait: clause.nonblock.is_none() });
         Ok(Some(Column::in_slot("_key", slots.key(), Type::Bytea)))
     }
 }

@@ -117,6 +117,8 @@ pub struct Binder<'a> {
     /// Whether a collation has been named under which only ASCII letters have case.
     has_ascii_collation: bool,
     purpose: Purpose,
+    /// It binds a new definition, which 0.6.0 must be able to bind too.
+    is_before_eighth: bool,
     reading: Reading,
     viewer: Option<Viewer<'a>>,
     /// See [`crate::Edition::EarlierPolicies`].
@@ -229,6 +231,7 @@ impl<'a> Binder<'a> {
             named_types: Vec::new(),
             has_ascii_collation: false,
             purpose: Purpose::Statement,
+            is_before_eighth: false,
             reading: Reading::LATEST,
             viewer: None,
             has_earlier_policies: false,
@@ -246,6 +249,23 @@ impl<'a> Binder<'a> {
     #[must_use]
     pub fn with_purpose(self, purpose: Purpose) -> Self {
         Self { purpose, ..self }
+    }
+
+    /// Says whether the cluster's version is still below 8, for a new definition.
+    #[must_use]
+    pub fn before_eighth(self, is_before_eighth: bool) -> Self {
+        Self { is_before_eighth, ..self }
+    }
+
+    /// Refuses to store a form that 0.6.0 lacks, while that may be running.
+    fn check_seventh_has(&self, is_found: bool, form: &str) -> Result<()> {
+        if !(is_found && self.is_before_eighth) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format_args!(
+            "{form} in a definition, before cluster version 8,"
+        ))
+        .with_hint("Finish the upgrade of every member. A query can have it already."))
     }
 
     #[must_use]

@@ -130,6 +130,7 @@ impl Binder<'_> {
     ) -> Result<(Node, Scope)> {
         let (written, (schema, name)) = (name, qualified_name(name)?);
         let schema = schema.as_deref();
+        self.check_seventh_has(matches!(&*name, "pg_locks" | "pg_sequences"), &name)?;
         let with_query = if schema.is_none() { self.use_cte(&name)? } else { None };
         self.start_mention(Some(written));
         if let Some(query) = with_query {

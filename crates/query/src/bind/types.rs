@@ -48,6 +48,9 @@ impl Binder<'_> {
                 .copied()
                 .map_or_else(|| type_from(written), Ok);
         }
+        let is_procedure =
+            self.is_before_eighth && written.to_string().to_lowercase().contains("regprocedure");
+        self.check_seventh_has(is_procedure, "regprocedure")?;
         let named = NamedType::find(self.catalog, self.path(), written);
         if self.open_policies.is_empty() {
             self.named_types.extend(named.as_ref().map(|it| it.definition.id));

@@ -9,7 +9,8 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::Tuning;
 use super::respell::{is_word, starts_with};
 
-const TAGS: [&str; 13] = [
+const TAGS: [&str; 14] = [
+    "CLUSTER",
     "COMMENT ON",
     "ALTER SCHEMA",
     "ALTER VIEW",
@@ -32,7 +33,8 @@ pub struct Carried<'a> {
 }
 
 pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
-    let opens = |tag: &&str| tokens.len() > 2 && starts_with(tokens, tag);
+    let length = |tag: &str| tag.split(' ').count();
+    let opens = |tag: &&str| tokens.len() > length(tag) && starts_with(tokens, tag);
     let is_lacking = |tag: &&str| match *tag {
         "ALTER TABLE" => {
             alters_identity(tokens) || Tuning::of(&tokens[2..]).is_some() || sets_schema(tokens)
@@ -53,8 +55,9 @@ pub(super) fn wrap(tokens: &mut Vec<TokenWithSpan>) {
         }
         other => other.to_string(),
     };
-    let rest =
-        Token::SingleQuotedString(tokens[2..].iter().map(spelt).collect::<Vec<_>>().join(" "));
+    let rest = Token::SingleQuotedString(
+        tokens[length(tag)..].iter().map(spelt).collect::<Vec<_>>().join(" "),
+    );
     let name = Token::make_word(tag, Some('"'));
     let call = [Token::make_keyword("CALL"), name, Token::LParen, rest, Token::RParen];
     *tokens = call.map(TokenWithSpan::wrap).into();
@@ -99,7 +102,7 @@ impl<'a> Carried<'a> {
         Tuning::of(&super::only_statement(rest).ok()?)
     }
 
-    /// Reads all that follows the statement's first two words.
+    /// Reads all that follows the words of its tag.
     pub fn parse<T>(
         &self,
         rule: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,

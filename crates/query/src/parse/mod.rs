@@ -4,6 +4,7 @@
 //! the token stream first, and the limits on size and nesting are checked there too, before any
 //! tree exists that would be too deep to walk or to drop.
 
+mod as_of;
 mod carried;
 mod conflict;
 mod dumped;
@@ -82,12 +83,14 @@ pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
     }
     statements.push(current);
     statements.retain(|statement| !statement.is_empty());
+    statements.iter_mut().for_each(as_of::respell);
     Ok(statements)
 }
 
 /// Parses one of the statements that [`tokenize`] returned.
 pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     let (mut tokens, at) = read_clause::extract(tokens)?;
+    as_of::refuse_others(&tokens)?;
     nested::refuse_by_opening(&tokens)?;
     respell::role_statement(&mut tokens);
     respell::role_path(&mut tokens);
@@ -104,7 +107,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::table_as(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;
-    respell::refuse_key_locks(&tokens)?;
+    respell::key_locks(&mut tokens);
     respell::refuse_unknown_changes(&tokens)?;
     carried::wrap(&mut tokens);
     let sequence_name = carried::take_sequence_name(&mut tokens);

@@ -283,11 +283,13 @@ fn last_table(mut tokens: &[TokenWithSpan]) -> Option<Location> {
         tokens = before;
     }
     let [.., lead, name] = tokens else { return None };
-    let leads = ["from", "join", "only", "using", "table", "lateral", "copy"];
-    let is_table = matches!(name.token, Token::Word(_))
-        && (matches!(lead.token, Token::Comma | Token::LParen)
-            || leads.iter().any(|word| is_word(lead, word)));
-    is_table.then_some(place)
+    (matches!(name.token, Token::Word(_)) && leads_to_table(lead)).then_some(place)
+}
+
+/// Whether a table's name may follow this token.
+pub(super) fn leads_to_table(lead: &TokenWithSpan) -> bool {
+    let words = ["from", "join", "only", "using", "table", "lateral", "copy"];
+    matches!(lead.token, Token::Comma | Token::LParen) || words.iter().any(|it| is_word(lead, it))
 }
 
 /// How many tokens make the operand: one term, and its casts.

@@ -172,16 +172,25 @@ pub(super) fn refuse_unicode_names(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-/// Refuses the two row locks that the parser would call syntax errors.
-pub(super) fn refuse_key_locks(tokens: &[TokenWithSpan]) -> Result<()> {
-    let is_there = |lock: &&str| (0..tokens.len()).any(|at| starts_with(&tokens[at..], lock));
-    let found = ["FOR NO KEY UPDATE", "FOR KEY SHARE"].into_iter().find(is_there);
-    found.map_or(Ok(()), |lock| {
-        Err(SqlError::unsupported(lock).with_hint("Use a plain FOR UPDATE."))
-    })
+/// Makes `FOR NO KEY UPDATE` and `FOR KEY SHARE`, which the parser lacks, the next stronger lock.
+pub(super) fn key_locks(tokens: &mut Vec<TokenWithSpan>) {
+    if !tokens.iter().any(|token| is_word(token, "for")) {
+        return;
+    }
+    for token in std::mem::take(tokens) {
+        tokens.push(token);
+        for (lock, words) in [("for no key update", 4), ("for key share", 3)] {
+            if let Some(start) = tokens.len().checked_sub(words)
+                && starts_with(&tokens[start..], lock)
+            {
+                tokens.drain(start + 1..start + words - 1);
+            }
+        }
+    }
 }
 
-/// The same for grants on types, virtual columns, and changes to a generated column's expression.
+/// Refuses what the parser would call syntax errors: grants on types, virtual columns, and changes
+/// to a generated column's expression.
 pub(super) fn refuse_unknown_changes(tokens: &[TokenWithSpan]) -> Result<()> {
     let has = |words: &str, test: &dyn Fn(usize) -> bool| {
         (2..tokens.len()).any(|at| starts_with(&tokens[at..], words) && test(at))

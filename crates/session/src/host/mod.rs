@@ -316,6 +316,10 @@ impl Server for SessionHost<'_> {
     fn edition(&self) -> Result<Edition> {
         self.view.edition()
     }
+
+    fn database(&self) -> &str {
+        self.job.shared().options.database()
+    }
 }
 
 impl Host for SessionHost<'_> {
@@ -398,5 +402,25 @@ impl Host for SessionHost<'_> {
 
     fn edition(&self) -> Result<Edition> {
         self.view.edition()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_pgcatalog::views;
+    use daybook_query::{Binder, parse_query};
+
+    use super::*;
+
+    #[test]
+    fn every_system_view_binds() {
+        let source = include_str!("../../../pgcatalog/src/views.sql");
+        assert_eq!(views().count(), source.matches("CREATE VIEW").count());
+        for (name, query) in views() {
+            let (catalog, names) = (Catalog::default(), HostNames(SearchPath::default()));
+            let bound =
+                Binder::new(&catalog, &names, Vec::new()).query(&parse_query(query).unwrap());
+            assert_eq!(bound.err().map(|error| error.to_string()), None, "{name:?}");
+        }
     }
 }

@@ -114,7 +114,7 @@ fn row(caller: &Caller, is_for_superuser: bool) -> [Value; 21] {
     let figure = |of: fn(Progress) -> Option<u64>| progress.and_then(of).map(|it| it as i64).into();
     let time = |time: Option<_>| time.map_or(Value::Null, Value::TimestampTz);
     [
-        "daybook".into(),
+        caller.engine.0.options.database().into(),
         caller.key.session.into(),
         Value::text(&caller.name),
         Value::text(application.map_or("", |(_, name)| name)),

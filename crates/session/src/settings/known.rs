@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use daybook_catalog::{ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
+use daybook_projection::Lock;
 use daybook_value::setting::{boolean, invalid, is_utf8, letters};
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -83,6 +84,7 @@ pub static KNOWN: &[Known] = &[
     setting("daybook.min_position", "", Rule::Parsed(|s, value| position(&mut s.floor, value))),
     setting("daybook.as_of_position", "", Rule::Parsed(|s, value| position(&mut s.as_of, value))),
     setting("daybook.wait_limit", "5s", Rule::Parsed(wait_limit)),
+    setting("daybook.lock_lease", "30s", Rule::Parsed(lock_lease)),
     setting("daybook.partial_dump", "off", Rule::Parsed(partial_dump)),
     setting(ReadLogMode::SETTING, "strict", Rule::Fixed),
     setting(ReadRate::SETTING, "0", Rule::Fixed),
@@ -177,6 +179,15 @@ fn position(field: &mut Option<Position>, value: &str) -> Result<Text> {
 
 fn wait_limit(settings: &mut Settings, value: &str) -> Result<Text> {
     duration(&mut settings.wait_limit, value)
+}
+
+/// At zero, a lock lasts for as long as its connection.
+fn lock_lease(settings: &mut Settings, value: &str) -> Result<Text> {
+    let text = duration(&mut settings.lock_lease, value)?;
+    if settings.lock_lease.is_zero() {
+        settings.lock_lease = Lock::ENDLESS;
+    }
+    Ok(text)
 }
 
 /// A number without a unit is in milliseconds.

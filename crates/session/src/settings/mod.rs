@@ -52,6 +52,8 @@ pub struct Settings {
     pub statement_timeout: Duration,
     /// Zero leaves only the wait limit.
     pub lock_timeout: Duration,
+    /// How long a lock may keep others waiting.
+    pub lock_lease: Duration,
     /// Zero stands for the server's own limit.
     pub idle_timeout: Duration,
     /// `None` follows `is_read_only_by_default`.
@@ -86,6 +88,7 @@ impl Default for Settings {
             wait_limit: Duration::ZERO,
             statement_timeout: Duration::ZERO,
             lock_timeout: Duration::ZERO,
+            lock_lease: Duration::ZERO,
             idle_timeout: Duration::ZERO,
             read_only: None,
             is_read_only_by_default: false,

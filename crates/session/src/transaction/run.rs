@@ -249,7 +249,9 @@ impl Attempt {
                     (job.role(), &job.settings.search_path),
                 )?;
                 let binding = Some(Binding::of_locks(tables.iter().copied(), &self.committed));
-                let locks = tables.into_iter().filter_map(|id| lock.lock(id, &self.committed));
+                let lease = job.settings.lock_lease;
+                let locks =
+                    tables.into_iter().filter_map(|id| lock.lock(id, &self.committed, lease));
                 locks.for_each(|lock| self.txn.lock(lock));
                 Ok(Some(Effect { binding, ..Outcome::of("LOCK TABLE").into() }))
             }
@@ -302,7 +304,7 @@ impl Attempt {
             }
             Plan::Read(plan) => {
                 let (mut rows, mut locks) = (Rows::default(), Vec::new());
-                let sink = &mut |row: &[Value]| rows.keep(take_keys(plan, row, &mut locks)?);
+                let sink = &mut |row: &[Value]| rows.keep(take_keys(job, plan, row, &mut locks)?);
                 if !job.read((source, planned, plan), &self.sight(), pace, sink)? {
                     return Ok(None);
                 }
@@ -575,11 +577,18 @@ impl Attempt {
 }
 
 /// The part of a row that the client sees. Under `FOR UPDATE`, the rest are keys to lock.
-fn take_keys<'r>(plan: &ReadPlan, row: &'r [Value], locks: &mut Vec<Lock>) -> Result<&'r [Value]> {
+fn take_keys<'r>(
+    job: &Job,
+    plan: &ReadPlan,
+    row: &'r [Value],
+    locks: &mut Vec<Lock>,
+) -> Result<&'r [Value]> {
     let locked = if plan.explain.is_none() { &plan.bound.locked[..] } else { &[] };
     let (shown, keys) = row.split_at(row.len() - locked.len());
     for (key, table) in keys.iter().zip(locked) {
-        locks.extend(key.as_bytes().map(|key| Lock::row(key, table.may_wait)));
+        let lock =
+            |key| Lock::row(key, table.is_exclusive, table.may_wait, job.settings.lock_lease);
+        locks.extend(key.as_bytes().map(lock));
     }
     if locks.len() > Lock::MAX_ROWS {
         return Err(SqlError::limit(format!("FOR UPDATE may lock {} rows", Lock::MAX_ROWS))

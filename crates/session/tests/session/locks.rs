@@ -1,4 +1,4 @@
-//! `FOR UPDATE` and `LOCK TABLE`.
+//! `FOR UPDATE`, `FOR SHARE` and `LOCK TABLE`.
 
 use std::time::Duration;
 
@@ -169,7 +169,7 @@ async fn locks_need_the_privilege_and_the_present() {
         ("SELECT * FROM v FOR UPDATE", "0A000"),
         ("SELECT * FROM u FOR UPDATE SKIP LOCKED", "0A000"),
         ("SELECT count(*) FROM u FOR UPDATE", "0A000"),
-        ("SELECT * FROM u FOR SHARE", "0A000"),
+        ("SELECT * FROM u FOR SHARE SKIP LOCKED", "0A000"),
         ("LOCK TABLE u IN ACCESS SHARE MODE", "25P01"),
         ("BEGIN READ ONLY; LOCK TABLE t, public.v IN ACCESS SHARE MODE", ""),
         ("BEGIN; LOCK TABLE nothing IN ACCESS SHARE MODE", "42P01"),
@@ -201,4 +201,45 @@ async fn a_transaction_that_locks_too_much_is_refused_and_keeps_what_it_had() {
     assert_eq!(say(&mut holder, &format!("SAVEPOINT s; {last}")).await, ["error 54000"]);
     assert_eq!(say(&mut other, last).await, ["| 32768"]);
     assert_eq!(say(&mut holder, "ROLLBACK TO s; COMMIT").await, ["ROLLBACK", "COMMIT"]);
+}
+
+#[tokio::test]
+async fn shared_locks_admit_each_other_and_no_writer() {
+    let (_cluster, [mut holder, mut other]) = start().await;
+    say(&mut other, "SET lock_timeout = 1").await;
+    let lock = |kind| format!("SELECT k FROM t WHERE k = 1 FOR {kind}");
+    let kinds = [("KEY SHARE", true), ("SHARE", true), ("NO KEY UPDATE", false), ("UPDATE", false)];
+    for (held, is_shared) in kinds {
+        assert_eq!(say(&mut holder, &format!("BEGIN; {}", lock(held))).await, ["BEGIN", "| 1"]);
+        for (asked, shares) in kinds {
+            let expected = if is_shared && shares { "| 1" } else { "error 55P03" };
+            assert_eq!(say(&mut other, &lock(asked)).await, [expected], "{asked} beside {held}");
+        }
+        assert_eq!(say(&mut other, "DELETE FROM t WHERE k = 1").await, ["error 55P03"]);
+        let written = say(&mut holder, "UPDATE t SET v = v + 1 WHERE k = 1; COMMIT").await;
+        assert_eq!(written, ["UPDATE 1", "COMMIT"]);
+        // The leader may not yet have heard that the other's place has ended.
+        say(&mut holder, &lock("UPDATE")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_holder_keeps_its_lock_for_its_lease_and_a_lock_timeout_outwaits_it() {
+    const TAKE: &str = "BEGIN; SELECT k FROM t WHERE k = 1 FOR UPDATE";
+    const WRITE: &str = "UPDATE t SET v = v + 1 WHERE k = 1";
+    let (_cluster, [mut holder, mut other]) = start().await;
+    say(&mut holder, &format!("SET daybook.lock_lease = '100ms'; {TAKE}")).await;
+    assert_eq!(say(&mut other, WRITE).await, ["UPDATE 1"]);
+    assert_eq!(say(&mut holder, "COMMIT").await, ["error 40001"]);
+
+    say(&mut holder, &format!("SET daybook.lock_lease = 0; {TAKE}")).await;
+    say(&mut other, "SET daybook.wait_limit = '2s'").await;
+    assert_eq!(say(&mut other, WRITE).await, ["error YD003"]);
+    say(&mut other, "SET lock_timeout = '1min'").await;
+    let finish = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        say(&mut holder, &format!("{WRITE}; COMMIT")).await
+    };
+    let (waited, finished) = tokio::join!(say(&mut other, WRITE), finish);
+    assert_eq!([waited, finished].concat(), ["UPDATE 1", "UPDATE 1", "COMMIT"]);
 }

@@ -82,10 +82,11 @@ impl Cluster {
         Self { engines, running }
     }
 
-    /// A session that a busy machine cannot make time out.
+    /// A session that a busy machine cannot make time out. Others soon outwait its idle locks.
     async fn session(&self, projection: usize, role: &str) -> Session {
         let login = self.engines[projection % 2].begin_login(role, None).await.unwrap();
-        login.accept(&[("daybook.wait_limit".into(), "1min".into())]).unwrap()
+        let settings = [("daybook.wait_limit", "1min"), ("daybook.lock_lease", "2s")];
+        login.accept(&settings.map(|(name, value)| (name.into(), value.into()))).unwrap()
     }
 }
 

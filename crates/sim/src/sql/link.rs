@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf, duplex};
 use tokio::sync::{mpsc, oneshot};
 
 use super::step::Role;
+use crate::workload::ROW_LEASE;
 
 /// More than any request has, so a client never waits to send.
 const REQUEST_BYTES: usize = 1 << 20;
@@ -63,7 +64,8 @@ pub fn answer(engine: &Engine, knock: Knock) {
 
 /// A failed login only closes the connection.
 async fn serve(engine: Engine, role: Role, wait_limit: Duration, end: End) -> Option<Box<Client>> {
-    let settings = [("daybook.wait_limit".into(), format!("{}ms", wait_limit.as_millis()))];
+    let settings = [("daybook.wait_limit", wait_limit), ("daybook.lock_lease", ROW_LEASE)]
+        .map(|(name, time)| (name.into(), format!("{}ms", time.as_millis())));
     let login = engine.begin_login(role.name(), None).await.ok()?;
     let session = login.admit(&settings).await.ok()?;
     Client::local(end, session).await?.serve_while(|_| true).await

@@ -14,7 +14,9 @@ use crate::check::before;
 use crate::profile::up_to;
 use crate::world::{Event, World};
 pub use outcome::{Outcome, Receipt};
-pub use program::{FAILED, Outputs, Pairs, Program, Statement, Tables, row_key, value_with};
+pub use program::{
+    FAILED, Outputs, Pairs, Program, ROW_LEASE, Statement, Tables, row_key, value_with,
+};
 pub use reads::{Pace, Question, check_whole_state};
 pub use writes::Manner;
 

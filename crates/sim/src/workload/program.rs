@@ -1,5 +1,7 @@
 //! Transactions as small programs, which run both on a projection and on the model.
 
+use std::time::Duration;
+
 use daybook_format::{KeyRange, Position, Space, Step, key, row};
 use daybook_projection::Lock;
 use daybook_store::StoreError;
@@ -14,6 +16,8 @@ pub const CLAIMS: Space = Space(11);
 /// Holds values that do not compress, and may be larger than a tiny message, block or file.
 const DOCUMENTS: Space = Space(12);
 const MAX_COUNT: i64 = 40;
+/// Short enough for some holders to outstay it.
+pub const ROW_LEASE: Duration = Duration::from_secs(2);
 
 /// The output of a statement that fails. Its transaction must then write nothing.
 pub const FAILED: i64 = i64::MIN;
@@ -174,10 +178,10 @@ impl Statement {
         match *self {
             Self::Get(row) => outputs.push(count(&tables.get(&row_key(row))?)),
             Self::Lock { row, may_wait } => {
-                tables.lock(Lock::row(&row_key(row), may_wait));
+                tables.lock(Lock::row(&row_key(row), true, may_wait, ROW_LEASE));
                 outputs.push(count(&tables.get(&row_key(row))?));
             }
-            Self::LockClaims => tables.lock(Lock::space(CLAIMS, true, true)),
+            Self::LockClaims => tables.lock(Lock::space(CLAIMS, true, true, ROW_LEASE)),
             Self::Require(row) => {
                 outputs.push(if count(&tables.get(&row_key(row))?) % 2 == 1 { FAILED } else { 0 })
             }

@@ -9,6 +9,7 @@ use crate::{Context, Json, Result, SqlError, SqlState, Text, Value, text};
 
 pub(super) fn register(r: &mut Scalars) {
     reads(r);
+    super::json_text::register(r);
     r.add("@>", [JSONB; 2], BOOL, f!(|a: &Json, b: &Json| contains_document(a, b)?));
     r.add("<@", [JSONB; 2], BOOL, f!(|a: &Json, b: &Json| contains_document(b, a)?));
     r.add("?", [JSONB, TEXT], BOOL, f!(|json: &Json, key: &str| has(json, key)?));

@@ -8,6 +8,7 @@ mod bytes;
 mod compare;
 pub(crate) mod float;
 pub(crate) mod json;
+mod json_text;
 mod like;
 mod math;
 mod number_format;

@@ -74,6 +74,7 @@ pub(crate) struct Signature<T> {
     cast_to: Option<Type>,
     result: Param,
     pub strict: bool,
+    needs_typed_first: bool,
     dependence: Dependence,
     pub body: T,
 }
@@ -100,6 +101,12 @@ impl<T> Signature<T> {
         self
     }
 
+    /// It is passed over if the first argument is a literal or a parameter with no type.
+    pub fn needs_typed_first(&mut self) -> &mut Self {
+        self.needs_typed_first = true;
+        self
+    }
+
     pub fn casting_to(&mut self, ty: Type) -> &mut Self {
         self.cast_to = Some(ty);
         self
@@ -116,6 +123,9 @@ impl<T> Signature<T> {
 
     /// The types that a call with these arguments would have, if they convert implicitly.
     fn bind(&self, args: &[Type]) -> Option<Resolved<'_, T>> {
+        if self.needs_typed_first && args.first() == Some(&Type::Unknown) {
+            return None;
+        }
         let mut elements = Vec::new();
         for (index, &arg) in args.iter().enumerate().filter(|(_, arg)| **arg != Type::Unknown) {
             match self.param(index) {
@@ -199,6 +209,7 @@ impl<T> Registry<T> {
             cast_to: None,
             result,
             strict: true,
+            needs_typed_first: false,
             dependence,
             body,
         };

@@ -19,6 +19,32 @@ impl Json {
     pub(crate) fn parse_stored(text: &str) -> Result<Self> {
         Parser { rest: text, bytes: 0, is_stored: true }.document()
     }
+
+    /// One member of an object, or one element of an array, as a `json` document spells it. Of members
+    /// with the same key the last counts, and a negative index counts from the end.
+    pub(crate) fn spelt_part<'a>(
+        text: &'a str,
+        key: Option<&str>,
+        index: Option<i64>,
+    ) -> Result<Option<&'a str>> {
+        let mut parser = Parser { rest: text, bytes: 0, is_stored: true };
+        Ok(match (parser.peek(), key, index) {
+            (Some(b'{'), Some(key), _) => {
+                let members = parser.list("}", |parser| {
+                    let is_wanted = parser.string()? == key;
+                    parser.expect(":")?;
+                    Ok(Some(parser.spelling()?).filter(|_| is_wanted))
+                })?;
+                members.into_iter().flatten().next_back()
+            }
+            (Some(b'['), _, Some(index)) => {
+                let items = parser.list("]", Parser::spelling)?;
+                let place = if index < 0 { index + items.len() as i64 } else { index };
+                usize::try_from(place).ok().and_then(|place| items.get(place).copied())
+            }
+            _ => None,
+        })
+    }
 }
 
 /// Functions that build `json` could put two levels around the deepest input.
@@ -31,7 +57,14 @@ struct Parser<'a> {
     is_stored: bool,
 }
 
-impl Parser<'_> {
+impl<'a> Parser<'a> {
+    /// Passes over the next value, and gives its text.
+    fn spelling(&mut self) -> Result<&'a str> {
+        self.peek();
+        let start = self.rest;
+        self.value(1).map(|_| &start[..start.len() - self.rest.len()])
+    }
+
     fn document(mut self) -> Result<Json> {
         let json = self.value(0)?;
         if self.peek().is_some() { Err(self.unexpected()) } else { Ok(json) }

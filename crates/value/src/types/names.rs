@@ -47,6 +47,7 @@ impl Type {
             "int" => return Ok(Self::Int4),
             "decimal" | "dec" => return Ok(Self::NUMERIC),
             "char" => return Ok(Self::BPCHAR),
+            "regprocedure" => return Ok(Self::RegProc),
             "char varying" => return Ok(Self::VARCHAR),
             _ => {}
         }

@@ -291,6 +291,9 @@ impl Editor<'_, '_> {
 
 /// Whether a `USING` clause only spells out the cast, as migration tools do.
 fn is_plain_cast(using: &ast::Expr, column: &ast::Ident, to: &ast::DataType) -> bool {
+    if let ast::Expr::Nested(inner) = using {
+        return is_plain_cast(inner, column, to);
+    }
     let ast::Expr::Cast {
         kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
         expr,

@@ -175,7 +175,7 @@ impl Editor<'_, '_> {
             }
             Some(ast::GrantObjects::Databases(databases)) => {
                 for name in databases {
-                    if names::bare(name)? != "daybook" {
+                    if !["daybook", &self.run.writer.database].contains(&&*names::bare(name)?) {
                         let message = format!("database \"{}\" does not exist", names::bare(name)?);
                         return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, message));
                     }

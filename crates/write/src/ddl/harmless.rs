@@ -1,8 +1,9 @@
 //! Statements of a dump that leave Daybook nothing to do but check their names.
 
-use daybook_query::{Tuning, identifier};
+use daybook_query::{Carried, Tuning, identifier};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
+use sqlparser::keywords::Keyword;
 
 use super::Editor;
 use crate::names;
@@ -27,6 +28,19 @@ impl Editor<'_, '_> {
             "extension \"{}\" is not installed; a statement that needs it will be refused",
             identifier(&create.name)
         ));
+        Ok(())
+    }
+
+    /// `CLUSTER t [USING i]`.
+    pub(super) fn cluster(&mut self, statement: &Carried) -> Result<()> {
+        let tuning = statement.parse(|parser| {
+            _ = parser.parse_keyword(Keyword::VERBOSE);
+            let table = parser.parse_object_name(false)?;
+            let index = parser.parse_keyword(Keyword::USING).then(|| parser.parse_identifier());
+            Ok(Tuning { if_exists: false, table, column: None, index: index.transpose()? })
+        })?;
+        self.tune(&tuning)?;
+        self.outcome.notices.push("CLUSTER does nothing: rows are kept in key order".into());
         Ok(())
     }
 

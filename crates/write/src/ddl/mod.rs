@@ -191,6 +191,7 @@ impl Editor<'_, '_> {
             Statement::Call(_) if let Some(carried) = Carried::of(statement) => match carried.tag {
                 _ if carried.sets_schema() => self.set_schema(&carried),
                 _ if let Some(tuning) = carried.tuning() => self.tune(&tuning),
+                "CLUSTER" => self.cluster(&carried),
                 "COMMENT ON" => self.comment(&carried),
                 "CREATE TYPE" => self.create_enum(&carried),
                 "CREATE DOMAIN" => self.create_domain(&carried),
@@ -267,6 +268,7 @@ impl Editor<'_, '_> {
     fn definition_binder(&self) -> Binder<'_> {
         Binder::new(&self.catalog, self.run.extensions, Vec::new())
             .with_purpose(Purpose::NewDefinition)
+            .before_eighth(self.require_eighth_version("").is_err())
     }
 
     fn rename_relation(&mut self, relation: &Relation, new: &ast::ObjectName) -> Result<()> {

@@ -1,4 +1,4 @@
-"""`FOR NO KEY UPDATE` and `FOR KEY SHARE` are not supported. Expected: 0A000, not a syntax error.
+"""`FOR NO KEY UPDATE` and `FOR KEY SHARE` got a syntax error. Expected: the rows.
 CONTROL=1 asks for `FOR SHARE`.
 """
 
@@ -11,8 +11,8 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 # A query, its control, and the answers or codes that are right for it.
 CASES = [
-    ("SELECT * FROM t FOR NO KEY UPDATE", "SELECT * FROM t FOR SHARE", ["0A000"]),
-    ("SELECT * FROM t for key share NOWAIT", "SELECT * FROM t FOR SHARE NOWAIT", ["0A000"]),
+    ("SELECT * FROM t FOR NO KEY UPDATE", "SELECT * FROM t FOR SHARE", [[]]),
+    ("SELECT * FROM t for key share NOWAIT", "SELECT * FROM t FOR SHARE NOWAIT", [[]]),
 ]
 
 

@@ -23,7 +23,7 @@ def check() -> list[str]:
             INSERT INTO patients SELECT generate_series(1, 250); INSERT INTO rx VALUES (1, 50)""")
         given, seen = conninfo_to_dict(c.conninfo()), 0
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
         with closing(pyodbc.connect(login)) as db:

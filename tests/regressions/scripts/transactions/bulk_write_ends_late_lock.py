@@ -15,7 +15,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def check() -> list[str]:
-    with Cluster() as c:
+    with Cluster(lock_lease="2s") as c:
         db, holder, first, second = (c.connect() for _ in range(4))
         db.execute(
             "CREATE TABLE t (k INT PRIMARY KEY, n INT); CREATE TABLE other (k INT PRIMARY KEY)"

@@ -17,7 +17,7 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def check() -> list[str]:
     wrong = []
-    with Cluster() as c:
+    with Cluster(lock_lease="2s") as c:
         db = c.connect()
         db.execute(
             "CREATE TABLE rx (k int PRIMARY KEY, n int); INSERT INTO rx SELECT generate_series(1, 10000), 0"

@@ -16,7 +16,7 @@ BATCH = 330 if os.environ.get("CONTROL") == "1" else STRIDE
 
 
 def check() -> list[str]:
-    with Cluster() as c:
+    with Cluster(lock_lease="2s") as c:
         db, stop, wrong = c.connect(), threading.Event(), []
         db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int)")
         db.execute(f"INSERT INTO rx SELECT generate_series(1, {WORKERS * STRIDE}), 0")

@@ -19,7 +19,7 @@ ROWS = 1500 if os.environ.get("CONTROL") == "1" else 2000
 
 
 def check() -> list[str]:
-    with Cluster() as c:
+    with Cluster(lock_lease="2s") as c:
         db, stop, wrong = c.connect(), threading.Event(), []
         db.execute(
             "CREATE TABLE rx (id int PRIMARY KEY, n int); CREATE TABLE fill (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), rx int)"

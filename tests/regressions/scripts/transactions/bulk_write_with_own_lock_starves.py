@@ -14,7 +14,7 @@ WORKERS, STRIDE, BATCH = 6, 1000, 2
 
 
 def check() -> list[str]:
-    with Cluster() as c:
+    with Cluster(lock_lease="2s") as c:
         db, stop, wrong = c.connect(), threading.Event(), []
         db.execute("CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job VALUES (1)")
         db.execute("CREATE TABLE rx (id int PRIMARY KEY, n int)")

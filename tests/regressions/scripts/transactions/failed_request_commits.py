@@ -36,7 +36,7 @@ def by_psycopg(c: Cluster) -> str:
 def by_odbc(c: Cluster) -> str:
     given = conninfo_to_dict(c.conninfo())
     login = (
-        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
         f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0"
     ) + ";Protocol=7.4-1" * CONTROL
     with contextlib.closing(pyodbc.connect(login)) as db:

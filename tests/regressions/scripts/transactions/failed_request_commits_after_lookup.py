@@ -22,7 +22,7 @@ LOOKUPS = {
 def attempt(c: Cluster, request: str) -> str:
     given = conninfo_to_dict(c.conninfo())
     login = (
-        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+        f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
         f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0"
     )
     with closing(pyodbc.connect(login)) as db:

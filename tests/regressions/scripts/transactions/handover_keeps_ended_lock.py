@@ -15,7 +15,7 @@ END = os.environ.get("END", "ROLLBACK")
 
 
 def check() -> list[str]:
-    with Cluster(logs=3) as c, c.connect() as db:
+    with Cluster(logs=3, lock_lease="2s") as c, c.connect() as db:
         db.execute("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 7)")
         stop, wrong = threading.Event(), []
 

@@ -38,7 +38,7 @@ def check() -> list[str]:
         admin.execute("CREATE TABLE notes (k INT)")
         given = conninfo_to_dict(c.conninfo())
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;"
             f"UseDeclareFetch={CURSORS}"
         )

@@ -56,7 +56,7 @@ def case(c: Cluster, name: str) -> list[str]:
 
 
 def check() -> list[str]:
-    with Cluster() as c, c.connect() as db:
+    with Cluster(lock_lease="2s") as c, c.connect() as db:
         db.execute("CREATE TABLE other (k INT PRIMARY KEY); CREATE TABLE gate (k INT)")
         db.execute("INSERT INTO other VALUES (1)")
         return [it for name in os.environ.get("CASE", "many late").split() for it in case(c, name)]

@@ -50,7 +50,7 @@ def writes(db: psycopg.Connection, seconds: float) -> int:
 
 def check() -> list[str]:
     wrong = []
-    with Cluster(logs=3) as c, c.connect() as other:
+    with Cluster(logs=3, lock_lease="2s") as c, c.connect() as other:
         clerk = prepare(c, 16_384)
         writes(other, 2)
         leader = c.leader()
@@ -58,7 +58,7 @@ def check() -> list[str]:
         writes(other, 5)
         if c.leader() != leader:
             wrong.append(f"16,384 idle locks had {leader} voted out")
-    with Cluster() as c, c.connect() as other:
+    with Cluster(lock_lease="2s") as c, c.connect() as other:
         clerk = prepare(c, 262_144)
         before = writes(other, 2)
         lock(clerk, 262_144)

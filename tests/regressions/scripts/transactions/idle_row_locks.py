@@ -53,7 +53,7 @@ def update_busy_row(c: Cluster, name: str) -> list[str | None]:
 
 def check() -> list[str]:
     wrong = []
-    with Cluster(projections=2) as c:
+    with Cluster(projections=2, lock_lease="2s") as c:
         _holders = lock_rows(c, 64)
         time.sleep(3)
         before = cpu_seconds(c, "log1")
@@ -72,7 +72,7 @@ def check() -> list[str]:
             failures = sum(pool.map(lambda name: update_busy_row(c, name), c.projections * 4), [])
         if failures:
             wrong.append(f"8 clients updated a row that nobody had locked, and got {failures}")
-    with Cluster(logs=3, projections=2) as c:
+    with Cluster(logs=3, projections=2, lock_lease="2s") as c:
         _holders, leader = lock_rows(c, 24), c.leader()
         db, until = c.connect("proj2"), time.monotonic() + 12
         while time.monotonic() < until and c.leader() == leader:

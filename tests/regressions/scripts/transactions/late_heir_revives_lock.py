@@ -20,7 +20,7 @@ TRIES = 5 if CONTROL else 25
 
 
 def check() -> list[str]:
-    with Cluster(logs=3) as c, c.connect() as b:
+    with Cluster(logs=3, lock_lease="2s") as c, c.connect() as b:
         for n in range(TRIES):
             b.execute(
                 f"CREATE TABLE t{n} (k INT PRIMARY KEY, v INT); INSERT INTO t{n} VALUES (1, 0)"

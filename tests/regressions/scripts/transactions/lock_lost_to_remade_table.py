@@ -17,7 +17,7 @@ MAKE = "CREATE TABLE stock (id int PRIMARY KEY, on_hand int); INSERT INTO stock 
 
 
 def check() -> list[str]:
-    with Cluster() as c, c.connect() as a, c.connect() as b:
+    with Cluster(lock_lease="2s") as c, c.connect() as a, c.connect() as b:
         a.execute(f"{MAKE}; CREATE TABLE fills (id int PRIMARY KEY)")
         a.execute("BEGIN; SELECT on_hand FROM stock WHERE id = 7 FOR UPDATE")
         if not CONTROL:

@@ -17,7 +17,7 @@ from rig import Cluster, run
 
 def check() -> list[str]:
     wrong = []
-    with Cluster() as c, c.connect() as one, c.connect() as two:
+    with Cluster(lock_lease="2s") as c, c.connect() as one, c.connect() as two:
         one.execute(
             "CREATE TABLE rx (id int PRIMARY KEY); INSERT INTO rx SELECT generate_series(1, 3000)"
         )

@@ -15,7 +15,7 @@ RAISERS = 0 if os.environ.get("CONTROL") == "1" else 3
 
 
 def check() -> list[str]:
-    with Cluster() as c:
+    with Cluster(lock_lease="2s") as c:
         db, holder, stop = c.connect(), c.connect(), threading.Event()
         db.execute("CREATE TABLE hot (k int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0)")
         db.execute("CREATE TABLE t (k int PRIMARY KEY, n int)")

@@ -32,7 +32,7 @@ def check() -> list[str]:
             "INSERT INTO patients SELECT generate_series(1, 250); INSERT INTO rx VALUES (1, 50)"
         )
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
         for dose, query in enumerate(QUERIES):

@@ -27,7 +27,7 @@ def check() -> list[str]:
         admin.execute("INSERT INTO rx SELECT n, 0 FROM generate_series(1, 250) n")
         given, done = conninfo_to_dict(c.conninfo()), threading.Event()
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
 

@@ -30,7 +30,7 @@ def check() -> list[str]:
             CREATE TABLE fill (id int PRIMARY KEY, rx int REFERENCES rx)""")
         given, wrong = conninfo_to_dict(c.conninfo()), []
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
         for autocommit in True, False:

@@ -35,7 +35,7 @@ def check() -> list[str]:
         )
         other.execute("CREATE TABLE dispensings (id INT PRIMARY KEY, note VARCHAR(20))")
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0"
         )
         for reads, trigger in CASES:

@@ -37,7 +37,7 @@ def check() -> list[str]:
         other.execute("CREATE TABLE rx (id INT PRIMARY KEY); CREATE TABLE stock (n INT)")
         other.execute("INSERT INTO rx SELECT generate_series(1, 250); INSERT INTO stock VALUES (5)")
         login = (
-            f"Driver={{PostgreSQL ANSI}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL ANSI}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0;UseDeclareFetch=1"
         ).encode()
         environment, zero = allocate(ENVIRONMENT, None), c_int(0)

@@ -42,7 +42,7 @@ def check() -> list[str]:
 
         threading.Thread(target=relay, daemon=True).start()
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={door.getsockname()[1]};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={door.getsockname()[1]};Database=daybook;"
             "Uid=app;Pwd=pw;SSLmode=require;CommLog=0;UseDeclareFetch=1"
         )
         with closing(pyodbc.connect(login, autocommit=True)) as db:

@@ -20,7 +20,7 @@ FILL = "INSERT INTO t SELECT i, 0 FROM generate_series(1, 2000) i"
 
 
 def check() -> list[str]:
-    with Cluster() as c, c.connect() as a, c.connect() as b:
+    with Cluster(lock_lease="2s") as c, c.connect() as a, c.connect() as b:
         a.execute(f"CREATE TABLE t (id INT PRIMARY KEY, n INT); {FILL}")
         a.execute("BEGIN")
         a.execute("SELECT * FROM t WHERE id = 1 FOR UPDATE")

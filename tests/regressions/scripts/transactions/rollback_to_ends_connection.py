@@ -25,7 +25,7 @@ def check() -> list[str]:
         )
         admin.execute("CREATE TABLE dispensings (id INT PRIMARY KEY)")
         login = (
-            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=db;"
+            f"Driver={{PostgreSQL Unicode}};Server=127.0.0.1;Port={given['port']};Database=daybook;"
             f"Uid={given['user']};Pwd={{{given['password']}}};SSLmode=require;CommLog=0"
         )
         with closing(pyodbc.connect(login)) as db:

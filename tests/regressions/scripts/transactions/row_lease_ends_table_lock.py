@@ -22,7 +22,12 @@ ROW_LOCK = "" if os.environ.get("CONTROL") == "1" else "FOR UPDATE"
 
 def check() -> list[str]:
     wrong = []
-    with Cluster() as c, c.connect() as a, c.connect() as b, ThreadPoolExecutor() as pool:
+    with (
+        Cluster(lock_lease="2s") as c,
+        c.connect() as a,
+        c.connect() as b,
+        ThreadPoolExecutor() as pool,
+    ):
         a.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0), (2, 0)")
         b.execute("SET daybook.wait_limit = '30s'")
         a.execute("BEGIN")

@@ -24,7 +24,7 @@ int fdatasync(int file) {
 
 
 def check() -> list[str]:
-    with Cluster(3, 2) as c:
+    with Cluster(3, 2, lock_lease="2s") as c:
         shim, hung = c.scratch / "shim.so", c.scratch / "hung"
         build = ["cc", "-shared", "-fPIC", "-o", shim, "-xc", "-"]
         subprocess.run(build, input=SHIM, text=True, check=True)

@@ -19,7 +19,12 @@ STEP = 20 if os.environ.get("CONTROL") == "1" else 2
 
 
 def check() -> list[str]:
-    with Cluster() as c, c.connect() as holder, c.connect() as brief, c.connect() as bulk:
+    with (
+        Cluster(lock_lease="2s") as c,
+        c.connect() as holder,
+        c.connect() as brief,
+        c.connect() as bulk,
+    ):
         holder.execute("CREATE TABLE stock (id int PRIMARY KEY, n int)")
         holder.execute("INSERT INTO stock SELECT i, 0 FROM generate_series(0, 1999) i")
         holder.execute("BEGIN; SELECT n FROM stock WHERE id = 1001 FOR UPDATE")

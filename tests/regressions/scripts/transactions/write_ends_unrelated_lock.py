@@ -14,7 +14,7 @@ from rig import Cluster, run
 
 
 def check() -> list[str]:
-    with Cluster() as c, c.connect() as a, c.connect() as b:
+    with Cluster(lock_lease="2s") as c, c.connect() as a, c.connect() as b:
         a.execute("CREATE TABLE stock (k INT PRIMARY KEY, n INT); CREATE TABLE other (k INT)")
         a.execute("INSERT INTO stock SELECT generate_series(1, 10000), 0")
         hold = "" if os.environ.get("CONTROL") == "1" else "WITH HOLD"
