@@ -70,6 +70,11 @@ impl Attendee {
         Self { all, since_micros: AtomicU64::new(NOT_WAITING) }
     }
 
+    /// Why this client must go once it is idle, if it must.
+    pub fn dismissal(&self) -> Option<&'static str> {
+        self.all.dismissal()
+    }
+
     /// Does nothing if a wait has begun already.
     pub fn begin_wait(&self) {
         if self.since_micros.load(Relaxed) == NOT_WAITING {

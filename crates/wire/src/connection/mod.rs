@@ -380,6 +380,6 @@ impl Connection {
 
 /// The end of this session, if the server is sending its clients away.
 fn dismissal(attendee: &Attendee) -> Option<Fault> {
-    let why = attendee.all.dismissal()?;
+    let why = attendee.dismissal()?;
     Some(Fault::Fatal(SqlError::new(SqlState::ADMIN_SHUTDOWN, why)))
 }
