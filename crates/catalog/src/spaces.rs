@@ -38,6 +38,8 @@ pub const FEED: Space = Space(20);
 pub const DATABASE: Space = Space(32);
 /// Holds no keys. Names `daybook.events` in grants, from cluster version 8.
 pub const EVENTS: Space = Space(48);
+/// Advisory locks and their leases, from cluster version 8.
+pub const ADVISORY_LOCKS: Space = Space(62);
 
 /// The first table, view or index. Each later one takes the next number; none is used twice.
 pub const FIRST_USER: Space = Space(256);

@@ -86,7 +86,7 @@ impl CopyEncoder {
                 return out.extend_from_slice(self.options.null.as_bytes());
             }
             let start = out.len();
-            text::write(out, self.layout.columns[place].ty, value, &self.layout.context);
+            text::write_for_client(out, self.layout.columns[place].ty, value, &self.layout.context);
             self.protect(out, start, self.always_quoted[place]);
         });
     }

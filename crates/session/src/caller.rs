@@ -74,6 +74,8 @@ pub(crate) struct Caller {
     pub timeouts: Timeouts,
     pub holdings: SessionHoldings,
     pub pins: Pins,
+    /// Whether it holds or is taking one. The engine has the list.
+    pub has_advisory_locks: AtomicBool,
     /// Set by a cancel request, and cleared by an error or once the session has been idle.
     pub is_canceled: Arc<AtomicBool>,
     pub canceled: Notify,
@@ -144,6 +146,7 @@ impl Caller {
             timeouts: Timeouts::default(),
             holdings: SessionHoldings::default(),
             pins: Pins::default(),
+            has_advisory_locks: AtomicBool::new(false),
             is_canceled: Arc::default(),
             canceled: Notify::new(),
             is_terminated: AtomicBool::new(false),
@@ -302,6 +305,7 @@ impl Drop for Seat {
     fn drop(&mut self) {
         self.0.cancel();
         if !self.0.is_twin() {
+            self.0.abandon_advisory_locks();
             self.0.engine.0.callers.0.lock().remove(&self.0.key.session);
         }
     }

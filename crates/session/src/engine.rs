@@ -16,6 +16,7 @@ use daybook_value::{Result, Type};
 use daybook_write::Writer;
 use ring::hmac;
 
+use crate::advisory::AdvisoryLocks;
 use crate::caller::Callers;
 use crate::counts::Counts;
 use crate::holdings::Holdings;
@@ -137,6 +138,7 @@ pub(crate) struct Shared {
     pub descriptions: crate::session::Descriptions,
     pub default_settings: Settings,
     pub callers: Callers,
+    pub advisory: AdvisoryLocks,
     pub turnstiles: Turnstiles,
     pub threads: Threads,
     pub queue: Arc<Queue>,
@@ -175,6 +177,7 @@ impl Engine {
             sources: Sources::new(options.limits, options.plan_memory_bytes),
             descriptions: Default::default(),
             callers: Callers::default(),
+            advisory: AdvisoryLocks::default(),
             turnstiles: Turnstiles::default(),
             threads: Threads::new(options.max_long_statements),
             queue: Arc::new(Queue::new(Capacity {

@@ -73,6 +73,7 @@ impl Engine {
             for_cluster,
             lockouts,
             pins,
+            self.keep_advisory_locks(),
             self.guard_disk(),
             self.tend_spill_files()
         );

@@ -82,7 +82,7 @@ impl Job {
     }
 
     pub fn context(&self) -> Context {
-        Context { zone: self.settings.zone.clone(), now: self.now, names: None }
+        self.settings.context(self.now)
     }
 
     /// [`Job::context`], with the names in the catalog if the statement asks about it.

@@ -18,6 +18,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
 mod activity;
+mod advisory;
 mod arguments;
 mod barrier;
 mod budget;

@@ -13,6 +13,9 @@ pub struct Context {
     pub now: Timestamp,
     /// Without it, `regclass` and its like are read and written as numbers.
     pub names: Option<Arc<dyn ObjectNames>>,
+    /// `IntervalStyle = iso_8601`. Only [`crate::text::write_for_client`] heeds it, so that no cast,
+    /// stored value or receipt depends on it.
+    pub sends_iso_intervals: bool,
 }
 
 /// The zone that one cast or call works in, whatever the session's is. `None` follows the session.

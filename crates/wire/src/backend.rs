@@ -197,7 +197,7 @@ impl Messages {
                     continue;
                 }
                 put_sized(out, 0, |out| match formats.of(place) {
-                    Format::Text => text::write(out, column.ty, value, &layout.context),
+                    Format::Text => text::write_for_client(out, column.ty, value, &layout.context),
                     Format::Binary => binary::write(out, column.ty, value),
                 });
             }

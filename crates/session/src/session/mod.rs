@@ -223,7 +223,8 @@ impl Session {
 
     /// What the text of an argument is read with.
     pub fn context(&mut self) -> Context {
-        Context { zone: self.settings().zone.clone(), now: self.now(), names: None }
+        let now = self.now();
+        self.settings().context(now)
     }
 
     /// How long the client may now stay silent. `None` while the session holds nothing. One in a

@@ -80,6 +80,7 @@ impl Work {
         // Its own inserts move a counter on. That matters only if it may have set the counter too.
         let is_checked = |counter| has_own_schema || !self.drawn.has_drawn(counter);
         run.host_reads.pass_to(&run.txn, is_checked);
+        self.caller.fence(&run.txn)?;
         if let Some((key, record)) = record {
             run.txn.put(key, record.encode()).map_err(write_error)?;
         }

@@ -1,4 +1,4 @@
-//! Intervals as text: PostgreSQL's own style, and ISO 8601 durations on input.
+//! Intervals as text: PostgreSQL's own style, and ISO 8601 durations.
 
 use std::fmt;
 use std::str::FromStr;
@@ -7,6 +7,7 @@ use super::fields::Unit;
 use super::interval::MONTH_DAYS;
 use super::tokens::{self, Flaw, Token, clock_micros, split_fraction, whole};
 use super::{DAY, Interval, write};
+use crate::text::display;
 use crate::{Result, SqlError};
 
 impl Interval {
@@ -18,6 +19,29 @@ impl Interval {
                 read(text, unit)?.truncated(unit)
             }
             _ => Err(SqlError::unsupported(format_args!("INTERVAL ... {unit}"))),
+        }
+    }
+
+    /// Such as `P1Y2M-3DT4H5M6.5S`. Each part has its own sign.
+    pub(crate) fn write_iso(self, out: &mut Vec<u8>) {
+        const MINUTE: i64 = 60_000_000;
+        let write_parts = |out: &mut Vec<u8>, parts: &[(i64, char)]| {
+            for (count, unit) in parts.iter().filter(|(count, _)| *count != 0) {
+                display(out, format_args!("{count}{unit}"));
+            }
+        };
+        let (months, minutes, rest) =
+            (i64::from(self.months), self.micros / MINUTE, self.micros % MINUTE);
+        let is_zero = months == 0 && self.days == 0 && self.micros == 0;
+        out.push(b'P');
+        write_parts(out, &[(months / 12, 'Y'), (months % 12, 'M'), (self.days.into(), 'D')]);
+        out.extend((self.micros != 0 || is_zero).then_some(b'T'));
+        write_parts(out, &[(minutes / 60, 'H'), (minutes % 60, 'M')]);
+        if rest != 0 || is_zero {
+            let (sign, rest) = (if rest < 0 { "-" } else { "" }, rest.abs());
+            let fraction = format!(".{:06}", rest % 1_000_000);
+            let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
+            display(out, format_args!("{sign}{}{fraction}S", rest / 1_000_000));
         }
     }
 }

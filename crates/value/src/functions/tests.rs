@@ -59,7 +59,7 @@ fn every_function_is_in_the_manual() {
 #[test]
 fn the_clock_is_the_contexts() {
     let zone = TimeZone::parse("-5").unwrap();
-    let context = Context { zone, now: daybook_format::Timestamp(0).into(), names: None };
+    let context = Context { zone, now: daybook_format::Timestamp(0).into(), ..Context::default() };
     for (name, expected) in [("now", "1969-12-31 19:00:00-05"), ("current_date", "1969-12-31")] {
         let function = Function::resolve(name, &[]).unwrap();
         let value = function.apply(&[], &context).unwrap();

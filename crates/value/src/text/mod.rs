@@ -170,6 +170,19 @@ pub fn write(out: &mut Vec<u8>, ty: Type, value: &Value, context: &Context) {
     }
 }
 
+/// [`write`], for a result that is sent to a client.
+#[inline]
+pub fn write_for_client(out: &mut Vec<u8>, ty: Type, value: &Value, context: &Context) {
+    match value {
+        _ if !context.sends_iso_intervals => write(out, ty, value, context),
+        Value::Interval(interval) => interval.write_iso(out),
+        Value::Array(items) if ty.element() == Some(Type::Interval) => {
+            array::write(out, items, |out, it| write_for_client(out, Type::Interval, it, context));
+        }
+        _ => write(out, ty, value, context),
+    }
+}
+
 /// The value's text form; empty for NULL.
 pub fn to_string(ty: Type, value: &Value, context: &Context) -> String {
     collect(|out| write(out, ty, value, context))

@@ -1,6 +1,7 @@
 //! The state from which a session may take the straight path, and how it returns to that.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use daybook_value::Text;
 
@@ -150,6 +151,7 @@ fn is_plain(caller: &Caller) -> bool {
         canceled: _,
         task: _,
         is_terminated,
+        has_advisory_locks,
     } = caller;
-    !is_terminated.load(std::sync::atomic::Ordering::Relaxed)
+    !is_terminated.load(Relaxed) && !has_advisory_locks.load(Relaxed)
 }

@@ -1,0 +1,86 @@
+//! What a projection does unasked for its advisory locks: it renews their lease, frees those that
+//! were abandoned, and ends the sessions that have lost one.
+
+use std::time::Duration;
+
+use daybook_format::protocol::OWN_WAIT_LIMIT;
+use daybook_format::{Label, Position};
+use daybook_projection::Transaction;
+use daybook_runtime::{sleep, timeout};
+use daybook_store::Reader;
+use daybook_value::Result;
+use daybook_write::commit_error;
+
+use super::{Claims, Holder, REASON, record};
+use crate::Engine;
+
+const TICK: Duration = Duration::from_secs(1);
+/// Between two rounds, however many sessions take locks or end meanwhile.
+const REST: Duration = Duration::from_millis(10);
+/// In one entry.
+const MAX_FREED: usize = 1000;
+
+impl Engine {
+    /// Never returns. While no session has a lock, it does nothing at all.
+    pub(crate) async fn keep_advisory_locks(&self) {
+        let locks = &self.0.advisory;
+        let is_idle = |claims: &Claims| claims.by_session.is_empty() && claims.abandoned.is_empty();
+        loop {
+            if is_idle(&locks.claims.lock()) {
+                locks.changed.notified().await;
+            }
+            if let Err(error) = self.renew_and_free().await.and(self.end_deposed_sessions()) {
+                tracing::debug!(%error, "advisory locks were not kept");
+            }
+            sleep(REST).await;
+            _ = timeout(TICK, locks.changed.notified()).await;
+        }
+    }
+
+    async fn renew_and_free(&self) -> Result<()> {
+        let (shared, process) = (&*self.0, self.0.process());
+        let (abandoned, has_holder) = {
+            let claims = shared.advisory.claims.lock();
+            let mut all = claims.by_session.values().flat_map(|own| own.values());
+            let abandoned = Vec::from_iter(claims.abandoned.iter().take(MAX_FREED).copied());
+            (abandoned, all.any(|claim| claim.held_at.is_some()))
+        };
+        let latest = || shared.projection.view().latest();
+        if abandoned.is_empty()
+            && !(has_holder && process.must_renew(&latest(), shared.log_time())?)
+        {
+            return Ok(());
+        }
+        // Every proposal that takes a lock has read the lease. So once this has committed, none that
+        // was abandoned in doubt still can.
+        let work = |txn: &mut Transaction| {
+            for &(id, token) in &abandoned {
+                record::free(id, process, token, txn)?;
+            }
+            process.renew(txn, shared.log_time())
+        };
+        let terms =
+            (Position::ORIGIN, Label { reason: REASON, ..Label::default() }, OWN_WAIT_LIMIT);
+        shared.projection.transact(terms, work).await.map_err(commit_error)?.0?;
+        shared.advisory.claims.lock().abandoned.drain(..abandoned.len());
+        Ok(())
+    }
+
+    fn end_deposed_sessions(&self) -> Result<()> {
+        // In this order, a lock that is being freed is never missing from the one and held in the other.
+        let latest = self.0.projection.view().latest();
+        let claims = self.0.advisory.claims.lock().by_session.clone();
+        for (session, own) in claims {
+            for (id, claim) in own {
+                if claim.held_at.is_some_and(|held_at| held_at <= latest.position())
+                    && !Holder::of(id, &latest)?
+                        .is_some_and(|it| it.is(self.0.process(), claim.token))
+                    && let Some(caller) = self.0.callers.get(session)
+                {
+                    caller.depose(id);
+                }
+            }
+        }
+        Ok(())
+    }
+}
