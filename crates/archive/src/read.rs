@@ -147,6 +147,13 @@ impl<O: Objects + Sync> Archive<O> {
         Err(fault.expect("it has tried"))
     }
 
+    /// Makes the entries up to `position` readable. It looks for small parts only if it must.
+    pub fn reach(&self, position: Position) -> Result<(), ArchiveError> {
+        let last =
+            if self.head.joined >= position { position } else { self.last()?.after.position };
+        (last >= position).then_some(()).ok_or(ArchiveError::Outside { requested: position, last })
+    }
+
     /// The small parts that go on from `end` with no gap, and the first damage among the others.
     fn read_small(
         &self,

@@ -7,6 +7,7 @@ mod archiving;
 mod back_up;
 mod base;
 mod copy;
+mod destroying;
 mod error;
 mod keys;
 mod live;
@@ -22,6 +23,7 @@ mod trimming;
 
 pub use archiving::{Archiving, Stopped};
 pub use back_up::{Added, Source, back_up};
+pub use destroying::Destroying;
 pub use error::BackupError;
 pub use keys::operators_keys;
 pub use live::LiveLog;

@@ -13,6 +13,7 @@ mod backup;
 mod common;
 mod completions;
 mod demo;
+mod destroy;
 mod export;
 mod import;
 mod init;
@@ -59,6 +60,7 @@ enum Command {
     Archive(archive::Args),
     Backup(backup::Args),
     Restore(restore::Args),
+    Destroy(destroy::Args),
     Member(member::Args),
     Lead(lead::Args),
     Sim(sim::Args),
@@ -105,6 +107,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Archive(args) => archive::run(args),
         Command::Backup(args) => backup::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Destroy(args) => destroy::run(args),
         Command::Member(args) => member::run(args),
         Command::Lead(args) => lead::run(args),
         Command::Sim(args) => sim::run(args),

@@ -8,6 +8,7 @@ mod actor;
 mod batch;
 mod chain;
 pub mod codec;
+pub mod destruction;
 mod entry;
 pub mod excuse;
 pub mod key;

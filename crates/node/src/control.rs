@@ -8,6 +8,7 @@ use daybook_archive::{Keyring, Settings};
 use daybook_cluster::frame::{self, MAX_FRAME_BYTES};
 use daybook_cluster::handshake::{self, HandshakeError, Stream};
 use daybook_cluster::{ClusterError, KeyFile, Lane, Membership, Peer, Roster};
+use daybook_destruction::{Refusal, State};
 use daybook_format::protocol::{Answer, Query};
 use daybook_format::{ClusterVersion, LogId, Position};
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,7 @@ enum Request {
     AskArchives,
     ProveArchives(Vec<String>, Position),
     HandOverNow(LogId),
+    AskDestruction,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ enum Outcome {
     Rosters(Vec<Roster>),
     Keys(Exposed),
     Archives(Option<Settings>, Position),
+    Destruction(Box<State>),
 }
 
 /// What [`Keyring::expose`] gives.
@@ -179,6 +182,17 @@ impl Control {
         self.ask(Request::HandOverNow(heir)).await.map(drop)
     }
 
+    /// Asks a projection what the log says about destroying expired records.
+    pub async fn destruction_state(&mut self) -> Result<State, ControlError> {
+        if self.1 < ClusterVersion::EIGHTH {
+            return Err(ControlError::Refused(Refusal::OldVersion.to_string()));
+        }
+        match self.ask(Request::AskDestruction).await? {
+            Outcome::Destruction(state) => Ok(*state),
+            _ => Err(io::Error::from(io::ErrorKind::InvalidData).into()),
+        }
+    }
+
     async fn ask(&mut self, request: Request) -> Result<Outcome, ControlError> {
         let sending = timeout(SILENCE_LIMIT, frame::send(&mut self.0, &request));
         sending.await.map_err(io::Error::from)??;
@@ -271,6 +285,13 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 Role::Projection(handle) => {
                     let asking = archiver::request_snapshot(&handle.projection, &node.membership);
                     asking.await.map(Outcome::Commit).map_err(|it| it.to_string())
+                }
+                Role::Log(_) => Err("it is not a projection".into()),
+            },
+            Request::AskDestruction => match &node.role {
+                Role::Projection(handle) => {
+                    let state = State::fresh(&handle.projection, node.membership.cluster()).await;
+                    state.map(|it| Outcome::Destruction(it.into())).map_err(|it| it.to_string())
                 }
                 Role::Log(_) => Err("it is not a projection".into()),
             },

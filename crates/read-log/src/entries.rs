@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_evidence::read_log::{KEY_BYTES, Stored, records_bytes_of_left};
+use daybook_evidence::read_log::{KEY_BYTES, Stored, is_destroyed, records_bytes_of_left};
 use daybook_format::probe::planted;
 use daybook_format::{ClusterVersion, Label, Position, key};
 use daybook_projection::{Ack, Finish, Projection, Transaction};
@@ -34,6 +34,16 @@ pub fn insert(txn: &mut Transaction, batch: &[u8]) -> Result<bool> {
     let value = if from == 0 { value.to_vec() } else { own.without_first(from)? };
     txn.insert(key, value).map_err(|error| write_error(error.into()))?;
     Ok(true)
+}
+
+/// The same for a batch that an earlier process left, which may have been away for years.
+pub fn insert_inherited(txn: &mut Transaction, batch: &[u8]) -> Result<()> {
+    let (key, value) = batch.split_at(KEY_BYTES);
+    if is_destroyed(txn.snapshot().view(), key, value)? {
+        Ok(())
+    } else {
+        insert(txn, batch).map(drop)
+    }
 }
 
 /// Whether witnesses, blocks and columns may be used.

@@ -46,7 +46,7 @@ pub use self::blocks::{keep_making_blocks, make_blocks};
 use self::boot::Boot;
 use self::custody::Custody;
 pub use self::custody::{adopt_folder, claim_earlier_folders};
-use self::entries::{Start, has_version, insert, transact};
+use self::entries::{Start, has_version, insert_inherited, transact};
 pub use self::figures::WitnessFigures;
 use self::keepsake::KeepsakeFile;
 pub use self::pace::Allowance;
@@ -385,7 +385,7 @@ impl ReadLog {
         let files: Vec<_> = self.queue.lock().inherited.iter_mut().map(take).collect();
         for (_, batch) in &files {
             if !batch.is_empty() {
-                transact(projection, Start::Applied, |txn| insert(txn, batch).map(drop)).await;
+                transact(projection, Start::Applied, |txn| insert_inherited(txn, batch)).await;
             }
             self.waiting_bytes.fetch_sub(batch.len(), Relaxed);
             self.queue.lock().inherited.pop();

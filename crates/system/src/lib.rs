@@ -4,6 +4,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
 mod changes;
+mod destructions;
 mod document;
 mod events;
 mod log;
@@ -51,6 +52,7 @@ static TABLES: &[SystemTable] = &[
     proofs::CONSISTENCY_PROOF,
     events::AFTER,
     events::AFTER_HASH,
+    destructions::DESTRUCTIONS,
 ];
 
 /// The declarations, for binding.

@@ -33,10 +33,26 @@ pub(crate) const APPLIED: SystemTable = SystemTable {
     rows: applied,
 };
 
-fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
+/// For a table that shows what the entries hold.
+pub(crate) fn check_privilege(system: &System<'_>, table: &str) -> Result<()> {
     system.today.check(system.role, spaces::LOG, "daybook.log", Privileges::SELECT)?;
-    system.today.check_never_guarded(system.role, "daybook.log")?;
+    system.today.check_never_guarded(system.role, table)?;
     (system.rely_on)(crate::Shown::Log);
+    Ok(())
+}
+
+fn destroyed(entry: Position) -> SqlError {
+    SqlError::new(SqlState::BEFORE_HORIZON, format!("entry {entry} has been destroyed"))
+}
+
+fn log(system: &System<'_>, _: &[Value], bounds: &Bounds, emit: &mut Emit<'_>) -> Result<()> {
+    check_privilege(system, "daybook.log")?;
+    // A replica may still have such an entry, but the answer must not depend on which is asked.
+    let (wanted, cut) = (bounds.of(0), system.snapshot.view().destroyed_to()?);
+    let first = Position::new(*wanted.start().max(&0) as u64).max(Position::ORIGIN.plus(2));
+    if first <= cut && first.get() as i64 <= *wanted.end() {
+        return Err(destroyed(first).with_hint(format!("Add WHERE position > {cut}.")));
+    }
     system.for_each_entry(Position::ORIGIN, bounds.of(0), |entry, bytes, tip| {
         let label = entry.body.label;
         emit(&[
@@ -136,11 +152,7 @@ impl System<'_> {
             {
                 Ok(stretch)
             }
-            Answer::Leaves(_) => {
-                let message = format!("entry {} has been destroyed", after.next());
-                Err(SqlError::new(SqlState::BEFORE_HORIZON, message)
-                    .with_hint("Add WHERE position > daybook.horizon()."))
-            }
+            Answer::Leaves(_) => Err(destroyed(after.next())),
             _ => Err(mismatch(after)),
         }
     }

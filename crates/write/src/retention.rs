@@ -2,6 +2,7 @@
 //!
 //! All three are ordinary keys. Moving the horizon reads the holds and the period, and placing a
 //! hold reads the horizon, so the leader's check of reads settles every race between them.
+//! An open destruction keeps the horizon as a hold does.
 
 use std::future::pending;
 use std::pin::pin;
@@ -14,7 +15,7 @@ use daybook_projection::{ReadAt, ReadError, Transaction};
 use daybook_query::{Binder, Expr};
 use daybook_runtime::{Instant, block_at_most};
 use daybook_store::{Reader, Snapshot};
-use daybook_value::{Result, SqlError, SqlState, Type, Value, interrupt};
+use daybook_value::{Interval, Result, SqlError, SqlState, Type, Value, interrupt};
 use sqlparser::ast;
 
 use crate::period::{cutoff, expiry, is_paused, period, set_period};
@@ -132,6 +133,11 @@ fn advance(run: &mut Execution<'_>, to: i64) -> Result<Snapshot> {
     let refusal = |message| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     let horizon = horizon(run.txn)?;
     if to > horizon {
+        if (run.txn as &dyn Reader).open_destruction()?.is_some() {
+            let message = format!("the horizon stays at {horizon} while a destruction is open");
+            return Err(refusal(message)
+                .with_hint("Run `daybook destroy finish`, or `daybook destroy cancel`."));
+        }
         if let Some((at, name)) = earliest_hold(run.txn)?.filter(|(at, _)| *at < to) {
             let message =
                 format!("hold \"{name}\" keeps position {at}, so the horizon cannot move to {to}");
@@ -209,6 +215,9 @@ fn expired(reader: &dyn Reader, latest: &Snapshot, now: Timestamp) -> Result<Opt
     if horizon >= latest.position() || latest.stamp(horizon.next())?.time > cutoff {
         return Ok(None);
     }
+    if reader.open_destruction()?.is_some() {
+        return Ok(None);
+    }
     let by_clock = latest.view().position_at(cutoff)?.min(latest.position());
     let to = earliest_hold(reader)?.map_or(by_clock, |(held, _)| held.min(by_clock));
     // A new cluster's genesis is dated zero, which says nothing of its age.
@@ -257,6 +266,19 @@ fn hold_key(name: &str) -> Vec<u8> {
     let mut key = Vec::new();
     daybook_catalog::encode_key(spaces::HOLDS, [&Value::text(name)], &mut key);
     key
+}
+
+/// What a destruction must ask too.
+impl Writer {
+    /// The earliest position that a hold keeps, and the name of that hold.
+    pub fn earliest_hold(reader: &dyn Reader) -> Result<Option<(Position, String)>> {
+        earliest_hold(reader)
+    }
+
+    /// When `period` has passed over `time`.
+    pub fn expiry(time: Timestamp, period: Interval) -> Result<Timestamp> {
+        expiry(time, period)
+    }
 }
 
 fn earliest_hold(reader: &dyn Reader) -> Result<Option<(Position, String)>> {

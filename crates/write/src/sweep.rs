@@ -1,8 +1,8 @@
 //! Letting the rows of dropped tables and indexes expire.
 //!
 //! Cleanup keeps every key's last version, so a dropped table would stay on disk for ever. Once a
-//! cluster has a horizon, its keys are deleted a batch at a time. No query sees those deletes:
-//! positions that have the table are earlier. The disk is freed when the horizon passes them.
+//! cluster has a horizon or a retention period, its keys are deleted a batch at a time. No query sees
+//! those deletes: positions that have the table are earlier. The disk is freed when the horizon passes them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -40,7 +40,7 @@ impl Writer {
     pub fn find_leftovers(&self) -> Result<Option<Leftovers>> {
         let mut progress = self.sweep.lock();
         let latest = self.projection.view().latest();
-        if latest.horizon() == Position::ORIGIN {
+        if latest.horizon() == Position::ORIGIN && crate::period::period(&latest)?.is_none() {
             return Ok(None);
         }
         if !progress.follow(&*self.catalogs.of(&latest)?) {

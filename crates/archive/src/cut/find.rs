@@ -4,6 +4,7 @@ use daybook_format::protocol::cut::{BaseIndex, Cut, LoggedCut};
 use daybook_format::{Entry, Position};
 use daybook_proof::Kept;
 
+use super::marker::{list_markers, read_marker_at};
 use super::{marker_name, read_index, read_marker, read_piece};
 use crate::{Archive, ArchiveError, Damage, Objects, blocking};
 
@@ -19,10 +20,30 @@ impl<O: Objects + Sync> Archive<O> {
     pub(crate) fn cut_reaching(&self, least: Position) -> Result<Option<LoggedCut>, ArchiveError> {
         let mut known = self.known_cut().lock();
         if known.is_none_or(|it| it.cut.position() < least) {
-            *known =
-                self.claimed_cut()?.map(|it| self.check_logged(it).map(|()| it)).transpose()?;
+            *known = self.find_cut()?;
         }
         Ok(*known)
+    }
+
+    /// Anyone could leave a file with a marker's name. One that no entry vouches for is passed over,
+    /// unless entries are missing that only it could account for.
+    fn find_cut(&self) -> Result<Option<LoggedCut>, ArchiveError> {
+        let (mut found, mut damage) = (None, None);
+        for cut in blocking(list_markers(self.objects()))? {
+            let read = blocking(read_marker_at(self.objects(), cut));
+            match read.and_then(|it| self.check_logged(it.0).map(|()| it)) {
+                Ok((logged, file)) => {
+                    self.note_decay(&file);
+                    found = Some(logged);
+                    break;
+                }
+                Err(error @ ArchiveError::Damaged { .. }) => _ = damage.get_or_insert(error),
+                Err(error) => return Err(error),
+            }
+        }
+        let reach = LoggedCut::reach(found);
+        let is_whole = || self.seek(reach.max(Position::ORIGIN.next()).next(), reach).is_ok();
+        damage.filter(|_| !is_whole()).map_or(Ok(found), Err)
     }
 
     /// Takes the word of the cluster's own log for its cut.

@@ -26,15 +26,31 @@ fn decode(file: File) -> Result<(LoggedCut, File), ArchiveError> {
     if is_sound { Ok((cut, file)) } else { Err(Damage::Unreadable.of(file.name)) }
 }
 
-/// What the marker of the latest cut says, if the archive has any.
+/// The positions that the markers are named for, the latest first.
+pub(super) async fn list_markers(objects: &impl Objects) -> Result<Vec<Position>, ArchiveError> {
+    let listed = objects.list(PREFIX, PREFIX, usize::MAX).await?;
+    Ok(listed.iter().rev().filter_map(|it| position_in(&it.name)).collect())
+}
+
+pub(super) async fn read_marker_at(
+    objects: &impl Objects,
+    cut: Position,
+) -> Result<(LoggedCut, File), ArchiveError> {
+    objects::read(objects, &marker_name(cut), decode).await
+}
+
+/// What the latest sound marker says, if the archive has any. If none is sound, that is an error.
 pub(crate) async fn read_marker(
     objects: &impl Objects,
 ) -> Result<Option<(LoggedCut, File)>, ArchiveError> {
-    let listed = objects.list(PREFIX, PREFIX, usize::MAX).await?;
-    match listed.iter().rfind(|it| position_in(&it.name).is_some()) {
-        Some(newest) => objects::read(objects, &newest.name, decode).await.map(Some),
-        None => Ok(None),
+    let mut damage = None;
+    for cut in list_markers(objects).await? {
+        match read_marker_at(objects, cut).await {
+            Err(error @ ArchiveError::Damaged { .. }) => _ = damage.get_or_insert(error),
+            read => return read.map(Some),
+        }
     }
+    damage.map_or(Ok(None), Err)
 }
 
 impl<O: Objects, L: Log> Writer<'_, O, L> {

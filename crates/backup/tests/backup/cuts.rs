@@ -396,3 +396,15 @@ fn an_archive_is_whole_wherever_faults_stop_its_hollowing_and_mends_another() {
     }
     assert!(stops > 20, "faults stopped it only {stops} times");
 }
+
+#[test]
+fn a_stray_file_with_a_markers_name_is_passed_over() {
+    for (name, (site, log)) in [("full", before_hollowing()), ("hollow", hollowed())] {
+        let cut = open(&site).cut().unwrap();
+        fs::write(site.file(&format!("cut-{:020}", 120)), "not a marker").unwrap();
+        site.checked().unwrap();
+        assert_eq!(open(&site).cut().unwrap(), cut);
+        site.restore(name, None).unwrap();
+        save(&site, &log).unwrap();
+    }
+}

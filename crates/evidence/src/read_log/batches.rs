@@ -40,6 +40,8 @@ pub struct Batches<'a> {
     latest: Snapshot,
     keys: KeyRange,
     positions: RangeInclusive<i64>,
+    /// Of what was written up to here it gives only the gaps, as a store made from a base would.
+    cut: Position,
     /// Over the filters if there is a sieve, and otherwise over the lists. No block that it has yet
     /// to give has a batch from before the time.
     blocks: Option<(Box<dyn Cursor>, Timestamp)>,
@@ -54,16 +56,17 @@ impl<'a> Batches<'a> {
     pub fn new(
         rows: &'a ReadLogRows<'a>,
         (times, positions): (RangeInclusive<i64>, RangeInclusive<i64>),
+        cut: Position,
         has_sieve: bool,
     ) -> Result<Self> {
         let (view, keys) = (rows.snapshot.view(), keys_during(&times));
         let (latest, half) =
             (view.with_blocks(), if has_sieve { Half::Filter } else { Half::List });
         let blocks = latest.scan(&half.during(&starts_during(&times)))?;
-        let unlisted = rows.snapshot.scan_after(&keys, Ledger::of(view)?.listed)?;
+        let unlisted = rows.snapshot.scan_after(&keys, Ledger::of(view)?.listed.max(cut))?;
         let [blocks, unlisted] = [blocks, unlisted].map(|it| Some((it, Timestamp(i64::MIN))));
-        let (pending, ready) = Default::default();
-        Ok(Self { rows, latest, keys, positions, blocks, unlisted, pending, ready })
+        let (pending, ready) = (gaps_up_to(rows.snapshot, &keys, cut)?, VecDeque::new());
+        Ok(Self { rows, latest, keys, positions, cut, blocks, unlisted, pending, ready })
     }
 
     /// It passes over batches in which the sieve would list nobody.
@@ -131,7 +134,7 @@ impl<'a> Batches<'a> {
             let is_written =
                 batch.entry <= self.rows.snapshot.position() || !reads::may_leave(&batch.key);
             let is_wanted = may_have_read && groups >> Filter::group(place, count) & 1 == 1;
-            if is_written && is_wanted && self.keys.contains(&batch.key) {
+            if is_written && is_wanted && batch.entry > self.cut && self.keys.contains(&batch.key) {
                 self.pending.insert(batch.key.clone(), Pending::Listed(batch));
             }
         }
@@ -170,6 +173,27 @@ impl<'a> Batches<'a> {
         }
         Ok(())
     }
+}
+
+/// A base keeps them, but not the blocks that listed them.
+fn gaps_up_to(
+    snapshot: &Snapshot,
+    keys: &KeyRange,
+    cut: Position,
+) -> Result<BTreeMap<Vec<u8>, Pending>> {
+    let mut gaps = BTreeMap::new();
+    if cut > Position::ORIGIN {
+        let mut written = snapshot.scan_within(keys, Position::ORIGIN, cut)?;
+        while let Some(found) = written.next()? {
+            // One that was written again later is among the others.
+            if !reads::may_leave(found.key)
+                && snapshot.get(found.key)?.is_some_and(|it| it.position <= cut)
+            {
+                gaps.insert(found.key.to_vec(), Pending::Unlisted(found.into()));
+            }
+        }
+    }
+    Ok(gaps)
 }
 
 impl Batch {

@@ -7,6 +7,7 @@ mod batches;
 mod blocks;
 mod columns;
 mod corrected;
+mod destroyed;
 mod excerpt;
 mod exclusion;
 mod held;
@@ -36,6 +37,7 @@ use batches::Batches;
 pub(crate) use blocks::BlockAudit;
 pub use blocks::{Round, records_bytes_of_left};
 pub use daybook_format::reads::KEY_BYTES;
+pub use destroyed::is_destroyed;
 pub use meaning::{Marks, meaning, meaning_of_query};
 pub use passwords::{BLANK, CUT, sets_password};
 use readers::{Certainty, Sieve};
@@ -48,9 +50,10 @@ const READERS: u32 = READS + 1;
 /// As in PostgreSQL.
 const MAX_KEY_COLUMNS: usize = 32;
 
-/// Both tables have `time` and `position` in these places.
+/// Both tables have `time`, `position` and `entry` in these places.
 const TIME: usize = 0;
 const POSITION: usize = 5;
+const ENTRY: usize = 10;
 
 const READS_COLUMNS: &[(&str, Type)] = &[
     ("time", Type::TIMESTAMPTZ),
@@ -162,9 +165,10 @@ impl ReadLogRows<'_> {
     ) -> Result<()> {
         let new_sieve = || Sieve::new(self.snapshot, self.catalogs, (self.path, args));
         let mut sieve = (id == READERS).then(new_sieve).transpose()?;
+        let cut = destroyed::check_bounds(self.snapshot.view(), bounds)?;
         let bounds = (bounds.of(TIME), bounds.of(POSITION));
         let (mut batches, mut scratch) =
-            (Batches::new(self, bounds, sieve.is_some())?, Scratch::default());
+            (Batches::new(self, bounds, cut, sieve.is_some())?, Scratch::default());
         while let Some(batch) = batches.next(sieve.as_mut())? {
             let stored = Stored::new(&batch.key, &batch.value)?;
             let (projection, entry) = (stored.projection, batch.entry);

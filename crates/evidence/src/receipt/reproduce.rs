@@ -75,12 +75,9 @@ impl Receipt {
         {
             return Err(cause.into());
         }
-        if cut > Position::ORIGIN && bound.as_ref().is_some_and(|it| !it.virtual_tables.is_empty())
-        {
-            return Err(ReceiptError::Destroyed(cut));
-        }
-        let may_be_destroyed =
-            self.horizon < cut && bound.as_ref().is_none_or(|it| self.may_depend_on_horizon(it));
+        let reads_records = bound.as_ref().is_some_and(|it| !it.virtual_tables.is_empty());
+        let may_be_destroyed = cut > Position::ORIGIN && reads_records
+            || self.horizon < cut && bound.as_ref().is_none_or(|it| self.may_depend_on_horizon(it));
         // No earlier release has answered at a position of version 8.
         let is_corrected_question = !has_version(&later.latest(), ClusterVersion::EIGHTH)
             && bound.as_ref().is_some_and(may_be_corrected);

@@ -10,7 +10,8 @@ use daybook_evidence::read_log::{
 };
 use daybook_evidence::verify::{Fault, StoredRows};
 use daybook_evidence::{Replay, ReplayError};
-use daybook_format::{Op, Position, Timestamp, Tip, key, reads};
+use daybook_format::protocol::cut::Cut;
+use daybook_format::{ClusterId, Op, Position, Timestamp, Tip, key, reads};
 use daybook_query::{Bounds, Edition, Extensions};
 use daybook_store::{Options, Reader, Snapshot, Store};
 use daybook_value::{Result, SqlError, Value};
@@ -175,5 +176,16 @@ fn a_replay_finds_each_block_that_could_hide_a_record() {
         let found = Replay::run(&forged.log(), at(100), Arc::new(SimDisk::new(3))).unwrap();
         assert!(matches!(found.false_block, Some(ReplayError::FalseBlock(it)) if it == at(92)));
         assert!(matches!(verify(&forged), Err(Fault::Replay(ReplayError::FalseBlock(_)))));
+    }
+}
+
+#[test]
+fn records_from_before_a_cut_are_refused_even_by_a_store_that_still_has_them() {
+    let cut = Cut { tip: Tip { position: at(40), ..Tip::ORIGIN }, base: Default::default() };
+    let write = (Op::Insert, Cut::KEY.to_vec(), cut.value(ClusterId([1; 16])));
+    let history = with_blocks(80).edited(|deeds| deeds[70].writes = vec![write.clone()]);
+    let view = settled(&history).view();
+    for snapshot in [view.latest(), view.at(at(50)).unwrap()] {
+        assert_eq!(all_reads(&snapshot, Some(&history)).unwrap_err().code.to_string(), "YD002");
     }
 }

@@ -7,6 +7,7 @@
 //! A store's own files would not do: their dictionaries, fences and stamps remember what was deleted.
 //! A caching store's `Base` is another thing: the published state that it rests on.
 
+mod destructions;
 mod load;
 mod piece;
 mod write;

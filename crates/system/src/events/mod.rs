@@ -17,6 +17,7 @@ mod retention;
 
 use daybook_catalog::{Catalog, Privileges, spaces};
 use daybook_evidence::read_log::{ReadLogNames, Scratch};
+use daybook_format::destruction::Destruction;
 use daybook_format::excuse::Excuse;
 use daybook_format::{Entry, Kind, Op, Position, Space, key, reads};
 use daybook_query::Bounds;
@@ -98,6 +99,9 @@ impl Walk<'_> {
             match Space::of(write.key).unwrap_or(Space::RESERVED) {
                 Space::CLUSTER if write.key == key::HORIZON => {
                     retention::horizon(entry, &before()?, out)?;
+                }
+                Space::CLUSTER if write.key.starts_with(Destruction::KEY_PREFIX) => {
+                    retention::destruction(entry, &write, out)?;
                 }
                 Space::CLUSTER if write.key == key::VERSION => {
                     retention::version(entry, &write, &before()?, out)?;

@@ -1,5 +1,6 @@
-//! The events about the history itself: its start, restores, excuses, upgrades, holds and expiry.
+//! The events about the history itself: its start, restores, excuses, upgrades, holds, expiry and destruction.
 
+use daybook_format::destruction::{Destruction, Step, When};
 use daybook_format::excuse::Excuse;
 use daybook_format::{ClusterId, ClusterVersion, Entry, Op, Position, Write, key};
 use daybook_store::{Reader, Snapshot};
@@ -71,6 +72,23 @@ pub(super) fn hold(
     if write.op != Op::Delete {
         let kept = member("keeps", decode_hold(write.key, write.value)?.0);
         out.change(entry, "place hold", "", vec![kept])?;
+    }
+    Ok(())
+}
+
+pub(super) fn destruction(entry: &Entry<'_>, write: &Write<'_>, out: &mut Output<'_>) -> Flow {
+    let own = When { entry: entry.header.position, time: entry.header.time };
+    let record = Destruction::decode(write.value, own)?;
+    for (step, _) in record.steps.iter().filter(|(_, when)| *when == own) {
+        let kind = match step {
+            Step::Proposed => "propose destruction",
+            Step::Approved(_) => "approve destruction",
+            Step::Cancelled => "cancel destruction",
+            Step::Cut => "begin destruction",
+            Step::Finished => "finish destruction",
+            _ => continue,
+        };
+        out.change(entry, kind, "", vec![member("through", record.position())])?;
     }
     Ok(())
 }

@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use daybook_catalog::{Catalog, CatalogCache, Change, genesis_after, spaces};
-use daybook_format::{Body, KeyRange, Position, Timestamp};
+use daybook_format::destruction::{Destruction, Step, Terms};
+use daybook_format::{Body, KeyRange, Label, Position, Timestamp, Tip};
 use daybook_runtime::block_on;
 use daybook_store::Reader;
 use daybook_value::SqlState;
@@ -230,4 +231,44 @@ fn an_entry_that_was_dated_in_the_future_expires_nothing() {
     assert_eq!(step(&cluster, DAY), Position::ORIGIN);
     let refusal = cluster.refusal(&format!("CALL daybook.advance_horizon({late})"));
     assert_eq!(refusal, daybook_value::SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+}
+
+#[test]
+fn an_open_destruction_keeps_the_horizon_until_it_ends() {
+    let (cluster, [early, late]) = with_history();
+    cluster.ok(&format!("CALL daybook.advance_horizon({early})"));
+    let (older_than, reason, proposer) = Default::default();
+    let mut record = Destruction {
+        number: 1,
+        tip: Tip { position: early, ..Tip::ORIGIN },
+        time: Timestamp(1),
+        terms: Terms { older_than, reason, proposer, wait_seconds: 0 },
+        steps: Vec::new(),
+    };
+    let mut take = |step| {
+        record.take(step);
+        let terms = (Position::ORIGIN, Label::default(), Duration::from_secs(60));
+        let put = cluster.nodes[0]
+            .projection
+            .transact(terms, |txn| txn.put(record.key(), record.encode()));
+        block_on(put).unwrap().0.unwrap();
+    };
+    take(Step::Proposed);
+    let refusal = cluster.run(&format!("CALL daybook.advance_horizon({late})")).unwrap_err();
+    assert!(refusal.message.contains("destruction is open"), "{refusal}");
+    cluster.ok("CALL daybook.set_retention('1 millisecond')");
+    std::thread::sleep(Duration::from_millis(1100));
+    assert_eq!(step(&cluster, Duration::ZERO), early);
+    take(Step::Cancelled);
+    step_until(&cluster, late);
+}
+
+#[test]
+fn a_dropped_table_is_swept_before_the_first_horizon_if_a_period_is_set() {
+    let (cluster, _) = with_history();
+    cluster.ok("DROP TABLE t");
+    let has_leftovers = || cluster.nodes[0].writer.find_leftovers().unwrap().is_some();
+    assert!(!has_leftovers());
+    cluster.ok("CALL daybook.set_retention('7 years')");
+    assert!(has_leftovers());
 }

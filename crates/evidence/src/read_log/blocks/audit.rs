@@ -62,7 +62,9 @@ impl BlockAudit {
             }
             number += 1;
         }
-        for key in unlisted.keys() {
+        // No query is answered from what a cut has destroyed, so that needs no block.
+        let cut = rows.view().destroyed_to()?;
+        for (key, _) in unlisted.iter().filter(|(_, (batch, _))| batch.entry > cut) {
             if reads::may_leave(key) || rows.get(key)?.is_none_or(|it| it.position <= new.listed) {
                 return Ok(false);
             }

@@ -29,7 +29,9 @@ impl Round {
     pub fn next(snapshot: &Snapshot, window_bytes: u64) -> Result<Option<Self>> {
         let before = Ledger::read(snapshot)?;
         let size = ROUND_BYTES.min((window_bytes / STEPS_IN_WINDOW) as usize).max(1);
-        let Some((through, batches)) = oldest(snapshot, before.listed, size)? else {
+        // A filter would copy the statements of destroyed records into a new entry.
+        let after = before.listed.max(snapshot.view().destroyed_to()?);
+        let Some((through, batches)) = oldest(snapshot, after, size)? else {
             return Ok(None);
         };
         let times =
