@@ -10,6 +10,8 @@ use daybook_format::{Position, Space};
 use rpds::RedBlackTreeMapSync;
 use serde::{Deserialize, Serialize};
 
+use crate::directory::{Kind, Listed};
+use crate::edits::Edits;
 use crate::record::Scope;
 use crate::size::Sizes;
 use crate::{
@@ -123,7 +125,7 @@ pub(crate) struct Issued {
     late_spaces: BTreeMap<RoleId, usize>,
 }
 
-/// Shared behind an `Arc`, and so immutable. DDL edits a clone, and writes
+/// Shared behind an `Arc`, and so immutable. DDL edits a copy, and writes
 /// [`Catalog::changes_since`] the original.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
@@ -152,6 +154,9 @@ pub struct Catalog {
     pub(crate) schema_names: RedBlackTreeMapSync<String, Space>,
     /// Invariant: exactly the names in `roles`.
     role_names: RedBlackTreeMapSync<String, RoleId>,
+    pub(crate) directory: Listed,
+    /// Only in a copy from [`Catalog::to_edit`].
+    pub(crate) edits: Option<Box<Edits>>,
 }
 
 fn new_definitions_id() -> u64 {
@@ -183,7 +188,7 @@ impl Catalog {
     /// Marks a copy that a transaction has changed.
     #[must_use]
     pub fn uncommitted(self) -> Self {
-        Self { version: Position::UNCOMMITTED, ..self }
+        Self { version: Position::UNCOMMITTED, edits: None, ..self }
     }
 
     pub fn relation_by_id(&self, id: Space) -> Option<&Relation> {
@@ -197,7 +202,7 @@ impl Catalog {
     /// The table whose rows are in `space`.
     pub fn table_in(&self, space: Space) -> Option<&Arc<Table>> {
         let unmoved = self.table_by_id(space).filter(|table| table.moved_to.is_none());
-        unmoved.or_else(|| self.tables().find(|table| table.moved_to == Some(space)))
+        unmoved.or_else(|| self.tables_holding(space).find(|table| table.moved_to == Some(space)))
     }
 
     /// In order of creation.
@@ -210,12 +215,13 @@ impl Catalog {
     }
 
     pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
-        self.relations().filter_map(Relation::as_view)
+        self.relations_of(Kind::View).filter_map(Relation::as_view)
     }
 
     /// The foreign keys that point at `parent`, each with the table that has it.
     pub fn references_to(&self, parent: Space) -> impl Iterator<Item = (&Arc<Table>, &ForeignKey)> {
-        self.tables()
+        self.relations_of(Kind::Child)
+            .filter_map(Relation::as_table)
             .flat_map(|table| table.foreign_keys.iter().map(move |foreign| (table, foreign)))
             .filter(move |(_, foreign)| foreign.parent == parent)
     }
@@ -230,7 +236,7 @@ impl Catalog {
     /// The same for any stored text.
     pub fn seen_as(&self, sources: &[Source]) -> Self {
         let mut seen = Self { relations: self.relations.clone(), ..Self::default() };
-        seen.version = self.version;
+        (seen.version, seen.directory) = (self.version, Listed(None));
         seen.undisguised = self.undisguised.clone();
         for source in sources {
             let id = source.id;
@@ -248,6 +254,7 @@ impl Catalog {
     /// an earlier position. Such a text finds its tables by id, so their names do not matter.
     pub fn with_earlier_tables(&self, tables: impl IntoIterator<Item = Arc<Table>>) -> Self {
         let mut mixed = Self { definitions_id: new_definitions_id(), ..self.clone() };
+        (mixed.directory, mixed.edits) = (Listed(None), None);
         for table in tables {
             mixed.relations.insert_mut(table.id, Relation::Table(table));
         }
@@ -320,6 +327,7 @@ impl Catalog {
         let id = relation.id();
         self.take_relation(id);
         self.give_name(relation.schema(), relation.name(), id);
+        self.directory.0.iter_mut().for_each(|directory| directory.add(&relation));
         self.relations.insert_mut(id, relation);
     }
 
@@ -342,7 +350,9 @@ impl Catalog {
     /// Every change to the relations passes here.
     pub(crate) fn take_relation(&mut self, id: Space) -> Option<Relation> {
         self.definitions_id = new_definitions_id();
+        self.touch(id);
         let old = self.relations.get(&id)?.clone();
+        self.directory.0.iter_mut().for_each(|directory| directory.remove(&old));
         self.relations.remove_mut(&id);
         if let Some(names) = self.relation_names.get_mut(old.schema())
             && names.remove_mut(old.name())
@@ -371,6 +381,7 @@ impl Catalog {
     /// A relation that had no owner yet is the administrator's.
     pub fn access_mut(&mut self, relation: Space) -> &mut Access {
         let fresh = || Arc::new(Access::owned_by(RoleId::ADMINISTRATOR));
+        self.touch(relation);
         if !self.access.contains_key(&relation) {
             self.access.insert_mut(relation, fresh());
         }

@@ -14,6 +14,8 @@ mod catalog;
 mod columns;
 mod decision;
 mod defaults;
+mod directory;
+mod edits;
 mod formula;
 mod genesis;
 mod lineage;

@@ -72,13 +72,6 @@ impl Table {
     pub fn qualified_name(&self) -> QualifiedName {
         QualifiedName::new(&self.schema, &self.name)
     }
-
-    /// Whether its key, or one of its indexes or sequences, has this name.
-    fn has_part(&self, name: &str) -> bool {
-        !self.key.is_empty() && self.key_name == name
-            || self.indexes.iter().any(|index| index.name == name)
-            || self.columns.iter().any(|it| self.sequence_name(it).as_deref() == Some(name))
-    }
 }
 
 impl Catalog {
@@ -121,7 +114,10 @@ impl Catalog {
 
     /// The table whose key, index or sequence has this name.
     pub fn table_with_part(&self, schema: &str, name: &str) -> Option<&Arc<Table>> {
-        self.relations_in(schema).filter_map(Relation::as_table).find(|table| table.has_part(name))
+        let is_named = |it: &&Arc<Table>| {
+            self.object_in(schema, &it.name).is_some_and(|named| named.id() == it.id)
+        };
+        self.tables_with_part(name).filter(is_named).min_by_key(|table| &table.name)
     }
 
     /// A schema's tables, views, indexes and sequences share their names.

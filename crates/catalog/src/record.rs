@@ -14,6 +14,7 @@ use rpds::RedBlackTreeMapSync;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::edits::is_same;
 use crate::{Catalog, Relation, RoleId, spaces};
 
 pub const CATALOG_VERSION: u8 = 1;
@@ -166,6 +167,7 @@ impl Catalog {
     fn forget(&mut self, key: &[u8]) -> Result<(), DecodeError> {
         let (kind, id) = kind_and_id(key)?;
         self.sizes.set((kind, id), 0);
+        self.edits = None;
         match kind {
             ACCESS => drop(self.access.remove_mut(&Space(id))),
             POLICIES => drop(self.security.remove_mut(&Space(id))),
@@ -180,6 +182,7 @@ impl Catalog {
     pub(crate) fn absorb(&mut self, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
         let (kind, id) = kind_and_id(key)?;
         self.decoded_bytes += value.len() as u64;
+        self.edits = None;
         if self.is_whole() {
             self.sizes.set((kind, id), value.len());
         }
@@ -200,16 +203,16 @@ impl Catalog {
     pub fn changes_since(&self, old: &Self) -> Vec<Change> {
         let schema = Change { key: key::SCHEMA.to_vec(), value: Some(vec![CATALOG_VERSION]) };
         let mut changes = vec![schema];
-        changes.extend(differences(ACCESS, &old.access, &self.access, |id| id.0, is_same));
+        for id in self.touched_since(old) {
+            changes.extend(difference(ACCESS, id, &old.access, &self.access));
+            changes.extend(difference(RELATION, id, &old.relations, &self.relations));
+        }
         if self.issued != old.issued {
             changes.push(change(ISSUED, 0, Some(&self.issued)));
         }
-        changes.extend(differences(POLICIES, &old.security, &self.security, |id| id.0, is_same));
-        changes.extend(differences(ROLE, &old.roles, &self.roles, |id| id.0, is_same));
-        changes.extend(differences(SCHEMA, &old.schemas, &self.schemas, |id| id.0, is_same));
-        let is_same = |old: &Relation, new: &Relation| std::ptr::eq(old, new) || old == new;
-        let (before, after) = (&old.relations, &self.relations);
-        changes.extend(differences(RELATION, before, after, |id| id.0, is_same));
+        changes.extend(differences(POLICIES, &old.security, &self.security, |id| id.0));
+        changes.extend(differences(ROLE, &old.roles, &self.roles, |id| id.0));
+        changes.extend(differences(SCHEMA, &old.schemas, &self.schemas, |id| id.0));
         if changes.len() == 1 {
             changes.clear();
         }
@@ -218,16 +221,20 @@ impl Catalog {
     }
 }
 
-fn is_same<V: PartialEq>(old: &Arc<V>, new: &Arc<V>) -> bool {
-    Arc::ptr_eq(old, new) || old == new
+fn difference<V: PartialEq + Serialize>(
+    kind: u8,
+    id: Space,
+    old: &RedBlackTreeMapSync<Space, V>,
+    new: &RedBlackTreeMapSync<Space, V>,
+) -> Option<Change> {
+    (!is_same(old.get(&id), new.get(&id))).then(|| change(kind, id.0, new.get(&id)))
 }
 
-fn differences<K: Ord, V: Serialize>(
+fn differences<K: Ord, V: PartialEq + Serialize>(
     kind: u8,
     old: &RedBlackTreeMapSync<K, V>,
     new: &RedBlackTreeMapSync<K, V>,
     number: fn(&K) -> u32,
-    is_same: fn(&V, &V) -> bool,
 ) -> Vec<Change> {
     if old.ptr_eq(new) {
         return Vec::new();
@@ -238,7 +245,7 @@ fn differences<K: Ord, V: Serialize>(
         while let Some((gone, _)) = old.next_if(|(earlier, _)| *earlier < id) {
             changes.push(change::<V>(kind, gone, None));
         }
-        if !old.next_if(|(same, _)| *same == id).is_some_and(|(_, was)| is_same(was, record)) {
+        if !is_same(old.next_if(|(same, _)| *same == id).map(|(_, was)| was), Some(record)) {
             changes.push(change(kind, id, Some(record)));
         }
     }

@@ -6,6 +6,7 @@ use daybook_format::Space;
 use daybook_value::{Label, Labels, Type};
 use serde::{Deserialize, Serialize};
 
+use crate::directory::Kind;
 use crate::{Catalog, Check, Column, QualifiedName, Relation, SearchPath, Table, name_in_text};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,7 +76,7 @@ impl Relation {
 
 impl Catalog {
     pub fn types(&self) -> impl Iterator<Item = &Arc<UserType>> {
-        self.relations().filter_map(Relation::as_type)
+        self.relations_of(Kind::Type).filter_map(Relation::as_type)
     }
 
     pub fn type_by_id(&self, id: Space) -> Option<&Arc<UserType>> {

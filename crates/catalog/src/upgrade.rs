@@ -8,11 +8,10 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Result, SqlError};
 use serde::de::DeserializeOwned;
 
+use crate::directory::Kind;
 use crate::lineage::definition_key;
 use crate::record::{access_key, decode};
-use crate::{
-    Access, Catalog, CatalogCache, Column, QualifiedName, Relation, Replay, RoleId, Table, View,
-};
+use crate::{Access, Catalog, CatalogCache, QualifiedName, Relation, Replay, RoleId, Table, View};
 
 impl Catalog {
     /// How far the log must be replayed for [`Catalog::mended`]: to the last expired change of a
@@ -55,8 +54,7 @@ impl Catalog {
 
     /// Up to 0.2.0 a sequence had no name of its own, and two could be given the same.
     pub fn name_clashing_sequences(&mut self) {
-        let is_unnamed = |column: &Column| column.identity.is_some() && column.sequence.is_none();
-        if !self.tables().flat_map(|table| &table.columns).any(is_unnamed) {
+        if self.relations_of(Kind::WithUnnamedSequence).next().is_none() {
             return;
         }
         let mut taken = BTreeSet::from_iter(self.relations().map(Relation::qualified_name));

@@ -31,7 +31,7 @@ pub(crate) fn write_catalog(
     old: &Catalog,
     new: &mut Catalog,
 ) -> Result<bool> {
-    for table in old.tables() {
+    for table in new.touched_since(old).into_iter().filter_map(|id| old.table_by_id(id)) {
         for index in table.indexes.iter().filter(|index| !index.valid) {
             if new.table_by_id(table.id).and_then(|table| table.index(index.space)).is_none() {
                 set(txn, abandoned(index.space), Some(Vec::new()))?;

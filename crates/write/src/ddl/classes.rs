@@ -90,7 +90,8 @@ impl Editor<'_, '_> {
     /// The names that the statement has taken from their objects, each with any new name.
     fn freed_names(&self) -> BTreeMap<QualifiedName, Option<QualifiedName>> {
         let mut freed = BTreeMap::new();
-        for old in self.before.relations() {
+        let touched = self.catalog.touched_since(self.before);
+        for old in touched.into_iter().filter_map(|id| self.before.relation_by_id(id)) {
             let new = self.catalog.relation_by_id(old.id());
             if new.is_some_and(|new| std::ptr::eq(old, new)) {
                 continue;

@@ -62,8 +62,9 @@ impl Editor<'_, '_> {
                 .relation_by_id(it.id())
                 .is_none_or(|old| !std::ptr::eq(old, *it) && old != *it)
         };
-        let mut seen =
-            BTreeSet::from_iter(self.catalog.relations().filter(is_changed).map(Relation::id));
+        let touched = self.catalog.touched_since(self.before).into_iter();
+        let touched = touched.filter_map(|id| self.catalog.relation_by_id(id));
+        let mut seen = BTreeSet::from_iter(touched.filter(is_changed).map(Relation::id));
         let mut waiting = Vec::from_iter(seen.iter().copied());
         while let Some(id) = waiting.pop() {
             self.run.env().check()?;

@@ -139,7 +139,8 @@ fn with_editor(
     run: &mut Execution<'_>,
     edit: impl FnOnce(&mut Editor<'_, '_>) -> Result<()>,
 ) -> Result<Outcome> {
-    let mut editor = Editor { run, before, catalog: before.clone(), outcome: Outcome::of(command) };
+    let mut editor =
+        Editor { run, before, catalog: before.to_edit(), outcome: Outcome::of(command) };
     edit(&mut editor)?;
     // A dropped view that was ever replaced has no query for its grants to stand for.
     if before.views().any(|it| it.was_replaced && editor.catalog.relation_by_id(it.id).is_none()) {
