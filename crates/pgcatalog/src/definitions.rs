@@ -5,6 +5,7 @@ use daybook_catalog::{
     Action, Check, Column, Constraint as KeyKind, Domain, Formula, Index, Table, Timing, View,
 };
 use daybook_query::{Portable, ast, parse_expr, shown_definition};
+use daybook_value::text::parse_bool;
 use daybook_value::{Result, SqlError, Type, quote_identifier};
 
 use crate::index_columns::{IndexColumn, Source, key_columns};
@@ -105,7 +106,31 @@ pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Strin
         return formula(listing, table, generated, column.ty);
     }
     let Some(text) = &column.default else { return Ok(String::new()) };
-    shown(listing, text, |it| it.default(table, column, text))
+    let text = shown(listing, text, |it| it.default(table, column, text))?;
+    Ok(if listing.dump.is_some() { text } else { with_type(listing, text, column.ty) })
+}
+
+/// PostgreSQL prints a default that is a quoted literal with its type. Active Record and others
+/// take one without for an expression, and so for no default.
+fn with_type(listing: Listing, default: String, ty: Type) -> String {
+    use ast::{Expr, Value::SingleQuotedString, ValueWithSpan};
+    let Ok(Expr::Value(ValueWithSpan { value: SingleQuotedString(literal), .. })) =
+        parse_expr(&default)
+    else {
+        return default;
+    };
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_decimal = literal.split_once('.').is_some_and(|it| is_digits(it.0) && is_digits(it.1));
+    match ty.base() {
+        Type::Bool => parse_bool(&literal).map_or(default, |value| value.to_string()),
+        Type::Int4 if is_digits(&literal) => literal,
+        Type::Numeric(_) if is_decimal => literal,
+        Type::Bpchar(_) => format!("{default}::bpchar"),
+        ty => {
+            let name = listing.type_name(ty.oid().into()).unwrap_or_else(|| ty.to_string());
+            format!("{default}::{name}")
+        }
+    }
 }
 
 pub fn domain_default(listing: Listing, domain: &Domain) -> Result<Option<String>> {

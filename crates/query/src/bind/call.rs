@@ -146,10 +146,12 @@ impl Binder<'_> {
         if builtin
             && name.starts_with("pg_")
             && name.contains("advisory_")
-            && name.contains("_lock")
+            && name != "pg_advisory_unlock_all"
         {
-            return Err(SqlError::unsupported("an advisory lock")
-                .with_hint("Use SELECT ... FOR UPDATE on a row, or LOCK TABLE."));
+            return Err(SqlError::unsupported("this form of advisory lock").with_hint(
+                "Call pg_advisory_lock, pg_try_advisory_lock or pg_advisory_unlock in a SELECT of \
+                 its own, with constants or parameters.",
+            ));
         }
         if builtin && matches!(name.as_str(), "nextval" | "currval" | "lastval" | "setval") {
             return Err(SqlError::unsupported(format_args!("{name} here")).with_hint(

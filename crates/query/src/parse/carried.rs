@@ -111,33 +111,81 @@ impl<'a> Carried<'a> {
     }
 }
 
-/// Takes out an identity's `SEQUENCE NAME s`, which the parser lacks, and returns the name.
-pub(super) fn take_sequence_name(tokens: &mut Vec<TokenWithSpan>) -> Option<Vec<TokenWithSpan>> {
-    let opens = |words: &[TokenWithSpan]| {
-        is_word(&words[0], "identity")
-            && words[1].token == Token::LParen
-            && is_word(&words[2], "sequence")
-            && is_word(&words[3], "name")
-    };
-    let at = tokens.windows(5).position(opens)? + 2;
-    let is_qualified = tokens.get(at + 3).is_some_and(|next| next.token == Token::Period);
-    let end = tokens.len().min(at + if is_qualified { 5 } else { 3 });
-    Some(tokens.drain(at..end).skip(2).collect())
+/// Takes out each `SEQUENCE NAME s`, which the parser lacks. Returns an item for each identity, with
+/// any name that it had.
+pub(super) fn take_sequence_names(
+    tokens: &mut Vec<TokenWithSpan>,
+) -> Vec<Option<Vec<TokenWithSpan>>> {
+    let mut names = Vec::new();
+    if !(starts_with(tokens, "create table") || starts_with(tokens, "alter table")) {
+        return names;
+    }
+    let all = std::mem::take(tokens);
+    let mut rest = &all[..];
+    while let [first, after @ ..] = rest {
+        tokens.push(first.clone());
+        rest = after;
+        if let [.., kind, word, identity] = &tokens[..]
+            && is_word(identity, "identity")
+            && is_word(word, "as")
+            && ["generated", "always", "default"].iter().any(|it| is_word(kind, it))
+        {
+            let name = names.push_mut(None);
+            if let [bracket, options @ ..] = rest
+                && bracket.token == Token::LParen
+                && starts_with(options, "sequence name")
+            {
+                let is_qualified = options.get(3).is_some_and(|next| next.token == Token::Period);
+                let end = options.len().min(if is_qualified { 5 } else { 3 });
+                tokens.push(bracket.clone());
+                (*name, rest) = (Some(options[2..end].to_vec()), &options[end..]);
+            }
+        }
+    }
+    names
 }
 
-/// Puts that name back, as the option `OWNED BY`, which an identity cannot otherwise have.
-pub(super) fn give_sequence_name(
+/// Puts those names back, as the option `OWNED BY`, which an identity cannot otherwise have.
+pub(super) fn give_sequence_names(
     statement: &mut ast::Statement,
-    name: Vec<TokenWithSpan>,
+    names: Vec<Option<Vec<TokenWithSpan>>>,
 ) -> Result<()> {
-    use ast::{AlterColumnOperation::AddGenerated, AlterTableOperation::AlterColumn};
-    let name = super::parse_whole(name, |parser| parser.parse_object_name(false), |_| Ok(()))?;
-    if let ast::Statement::AlterTable(alter) = statement
-        && let [AlterColumn { op: AddGenerated { sequence_options, .. }, .. }] =
-            &mut alter.operations[..]
-    {
-        sequence_options.get_or_insert_default().push(ast::SequenceOptions::OwnedBy(Some(name)));
+    use ast::AlterColumnOperation::AddGenerated;
+    use ast::AlterTableOperation::{AddColumn, AlterColumn};
+    fn of_column(column: &mut ast::ColumnDef) -> Vec<&mut Option<Vec<ast::SequenceOptions>>> {
+        let identities = column.options.iter_mut().filter_map(|it| match &mut it.option {
+            ast::ColumnOption::Generated { sequence_options, generation_expr: None, .. } => {
+                Some(sequence_options)
+            }
+            _ => None,
+        });
+        identities.collect()
+    }
+    if names.iter().all(Option::is_none) {
         return Ok(());
     }
-    Err(daybook_value::SqlError::unsupported("SEQUENCE NAME, except in ADD GENERATED alone"))
+    let identities: Vec<_> = match statement {
+        ast::Statement::CreateTable(create) => {
+            create.columns.iter_mut().flat_map(of_column).collect()
+        }
+        ast::Statement::AlterTable(alter) => (alter.operations.iter_mut())
+            .flat_map(|operation| match operation {
+                AddColumn { column_def, .. } => of_column(column_def),
+                AlterColumn { op: AddGenerated { sequence_options, .. }, .. } => {
+                    vec![sequence_options]
+                }
+                _ => Vec::new(),
+            })
+            .collect(),
+        _ => Vec::new(),
+    };
+    if identities.len() != names.len() {
+        return Err(daybook_value::SqlError::unsupported("SEQUENCE NAME here"));
+    }
+    for (options, name) in identities.into_iter().zip(names) {
+        let Some(name) = name else { continue };
+        let name = super::parse_whole(name, |parser| parser.parse_object_name(false), |_| Ok(()))?;
+        options.get_or_insert_default().push(ast::SequenceOptions::OwnedBy(Some(name)));
+    }
+    Ok(())
 }

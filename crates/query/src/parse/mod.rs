@@ -110,11 +110,9 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     respell::key_locks(&mut tokens);
     respell::refuse_unknown_changes(&tokens)?;
     carried::wrap(&mut tokens);
-    let sequence_name = carried::take_sequence_name(&mut tokens);
+    let sequence_names = carried::take_sequence_names(&mut tokens);
     let mut statement = parse_whole(tokens, Parser::parse_statement, nested::check_depth)?;
-    if let Some(name) = sequence_name {
-        carried::give_sequence_name(&mut statement, name)?;
-    }
+    carried::give_sequence_names(&mut statement, sequence_names)?;
     Ok(Parsed { statement, at })
 }
 

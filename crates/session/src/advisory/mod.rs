@@ -4,8 +4,7 @@
 //! lapsed. No clock bears on safety: every write by a holder also reads its locks' keys, so the leader
 //! refuses a write that would follow a takeover. That read is the *fence*.
 
-#![expect(dead_code, reason = "no statement takes a lock yet")]
-
+mod calls;
 mod keeper;
 mod record;
 
@@ -14,6 +13,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use daybook_format::probe::planted;
 use daybook_format::{Label, Position, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::Transaction;
@@ -24,6 +24,7 @@ use daybook_value::{Result, SqlError, SqlState};
 use daybook_write::commit_error;
 use tokio::sync::Notify;
 
+pub use self::calls::{AdvisoryCall, AdvisoryCalls, AdvisoryVerb};
 use self::record::Process;
 pub use self::record::{Holder, LockId};
 use crate::caller::Caller;
@@ -276,11 +277,16 @@ impl Caller {
 
     #[cold]
     fn read_own_locks(&self, txn: &Transaction) -> Result<()> {
+        let reader: &dyn Reader = match planted("sql-advisory-fence-is-not-certified") {
+            true => txn.snapshot(),
+            false => txn,
+        };
         for (id, claim) in self.claims() {
             let is_own = |holder: Holder| holder.is(self.engine.0.process(), claim.token);
             // A run from before the lock was taken conflicts with that, and is made again.
-            if !Holder::of(id, txn)?.is_some_and(is_own)
+            if !Holder::of(id, reader)?.is_some_and(is_own)
                 && claim.held_at.is_none_or(|held_at| held_at <= txn.position())
+                && !planted("sql-advisory-deposed-holder-writes")
             {
                 return Err(self.depose(id));
             }

@@ -43,8 +43,13 @@ pub(super) static FUNCTIONS: &[SessionFunction] = &[
     },
     function("version", &[], Type::Text, |_, _| Ok(format!("PostgreSQL {SERVER_VERSION}").into())),
     function("pg_backend_pid", &[], Type::Int4, |host, _| Ok(host.job.caller.key.session.into())),
-    // No session can have taken one.
-    function("pg_advisory_unlock_all", &[], Type::Void, |_, _| Ok("".into())),
+    // By itself it is a command. Earlier releases took it anywhere, with nothing to free.
+    function("pg_advisory_unlock_all", &[], Type::Void, |host, _| {
+        match host.job.caller.has_advisory_locks.load(Relaxed) {
+            true => Err(SqlError::unsupported("freeing advisory locks within a larger statement")),
+            false => Ok("".into()),
+        }
+    }),
     function("pg_is_in_recovery", &[], Type::Bool, |_, _| Ok(false.into())),
     SessionFunction { may_block: true, ..function("pg_sleep", &[Type::Float8], Type::Void, sleep) },
     SessionFunction {

@@ -517,7 +517,17 @@ fn command_parameters(command: &Command, declared: &[Type]) -> Vec<Type> {
     if let Command::InParts(operands) = command {
         operands.iter().for_each(|operand| infer(operand, Type::Text));
     }
-    for call in if let Command::Settings(calls) = command { &calls[..] } else { &[] } {
+    let settings = match command {
+        Command::Settings(calls) => &calls[..],
+        Command::Advisory(select) => {
+            for call in &select.calls {
+                call.key.iter().for_each(|part| infer(part, call.key_type()));
+            }
+            select.timeout.as_slice()
+        }
+        _ => &[],
+    };
+    for call in settings {
         infer(&call.name, Type::Text);
         if let SettingUse::Set { value, is_local } = &call.action {
             infer(value, Type::Text);

@@ -280,7 +280,7 @@ impl Session {
     }
 
     /// Makes any change that the function asks for, and gives the setting's name.
-    async fn setting_call<'a>(
+    pub(super) async fn setting_call<'a>(
         &mut self,
         each: &'a SettingCall,
         call: &'a Call,

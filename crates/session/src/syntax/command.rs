@@ -1,5 +1,7 @@
 //! The statements that are about the session itself, and need no plan.
 
+mod advisory;
+
 use std::sync::Arc;
 
 use daybook_copy::CopyOptions;
@@ -8,6 +10,7 @@ use daybook_value::{Result, SqlError, Type, quote_identifier};
 use super::copy;
 use super::lexer::Kind;
 use super::words::Words;
+use crate::advisory::AdvisoryCalls;
 use crate::copy::CopyFrom;
 use crate::copy_source::CopySource;
 use crate::settings::Settings;
@@ -77,6 +80,7 @@ pub enum Command {
     /// Asks for the end of something that Daybook never has, so it is already done.
     Vacuous(&'static str),
     Lock(TableLock),
+    Advisory(Box<AdvisoryCalls>),
     /// `CALL daybook.in_parts`, with the name and the statement.
     InParts([Operand; 2]),
     CopyFrom(Arc<CopyFrom>),
@@ -127,6 +131,10 @@ impl Command {
         lower.make_ascii_lowercase();
         let words = &mut words;
         let command = match &*lower {
+            b"with" => return Ok(AdvisoryCalls::after_with(words).map(Self::Advisory)),
+            b"select" if let Some(calls) = AdvisoryCalls::after_select(words) => {
+                return Ok(Some(Self::Advisory(calls)));
+            }
             b"select" => {
                 let is_setting = words.is_at("set_config");
                 return Ok(match setting_calls(words) {
@@ -389,12 +397,18 @@ fn setting_call(words: &mut Words<'_>) -> Result<SettingCall> {
     Ok(SettingCall { column, name, action })
 }
 
-/// JDBC's simple mode puts each argument in brackets.
 fn operand(words: &mut Words<'_>) -> Result<Operand> {
-    const CASTS: &[&str] = &[": : text", ": : varchar", ": : boolean", ": : bool"];
+    operand_of(words, &[": : text", ": : varchar", ": : boolean", ": : bool"], false)
+}
+
+/// One that may have these casts. JDBC's simple mode puts each argument in brackets.
+fn operand_of(words: &mut Words<'_>, casts: &[&str], is_number: bool) -> Result<Operand> {
     let brackets = std::iter::from_fn(|| words.eat("(").then_some(())).count();
+    let sign = if is_number && words.eat("-") { "-" } else { "" };
     let token = words.peek().ok_or_else(|| words.unexpected())?;
     let operand = match token.kind {
+        Kind::Number if is_number => Operand::Constant(Some(format!("{sign}{}", token.text))),
+        _ if !sign.is_empty() => return Err(words.unexpected()),
         Kind::Parameter => match token.text[1..].parse::<u16>() {
             Ok(number @ 1..) => Operand::Parameter(usize::from(number) - 1),
             _ => return Err(words.unexpected()),
@@ -404,10 +418,10 @@ fn operand(words: &mut Words<'_>) -> Result<Operand> {
         _ => Operand::Constant(Some(token.string()?.ok_or_else(|| words.unexpected())?.into())),
     };
     words.advance();
-    words.eat_any(CASTS);
+    words.eat_any(casts);
     for _ in 0..brackets {
         words.expect(")")?;
-        words.eat_any(CASTS);
+        words.eat_any(casts);
     }
     Ok(operand)
 }

@@ -27,6 +27,11 @@ impl Work {
             .await
     }
 
+    /// Its next statement runs at `position` or later.
+    pub fn raise_floor(&mut self, position: Position) {
+        self.floor = self.floor.max(position);
+    }
+
     pub(super) fn new_run(&self, txn: Transaction) -> Result<Box<Attempt>> {
         let mut run = Box::new(Attempt::new(&self.caller.engine.0, txn, Arc::clone(&self.drawn))?);
         run.reservation = self.request.reservation;

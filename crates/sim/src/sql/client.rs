@@ -253,7 +253,10 @@ impl Client {
     }
 
     /// `None` if the client's patience ends first.
-    async fn in_time(&self, response: impl Future<Output = Option<Response>>) -> Option<Response> {
+    pub(super) async fn in_time(
+        &self,
+        response: impl Future<Output = Option<Response>>,
+    ) -> Option<Response> {
         let give_up = async {
             self.around.sleep(self.habits.patience).await;
             None
@@ -261,7 +264,7 @@ impl Client {
         first(response, give_up).await
     }
 
-    async fn connect(&mut self) {
+    pub(super) async fn connect(&mut self) {
         self.around.sleep(up_to(&mut self.rng, RECONNECT_PAUSE)).await;
         let doors = self.doors.borrow();
         let usable = doors.iter().filter(|(index, _)| self.home.is_none_or(|home| home == **index));
@@ -271,7 +274,7 @@ impl Client {
         self.line = Some((line, Seen { projection, position: None, present: Position::ORIGIN }));
     }
 
-    async fn think(&mut self) {
+    pub(super) async fn think(&mut self) {
         let longest = self.habits.thought * pick(&mut self.rng, &[0, 1, 1, 4]);
         self.around.sleep(up_to(&mut self.rng, longest)).await;
     }

@@ -110,6 +110,11 @@ impl Line {
         }
     }
 
+    /// Whether it has been given the key that a cancel needs.
+    pub fn is_welcomed(&self) -> bool {
+        self.driver.replies.key.is_some()
+    }
+
     /// A cancel may come too late for its statement, and find the session idle. As with libpq, the
     /// next request leaves only once it has arrived.
     pub async fn finish_cancel(&mut self) {

@@ -5,6 +5,7 @@ mod draw;
 mod driver;
 mod line;
 mod link;
+mod migrations;
 mod replies;
 mod scripted;
 mod server;
@@ -145,6 +146,10 @@ impl Profile {
 impl World {
     pub fn serve_sql(&mut self) {
         let habits = self.profile.sql.clone().expect("the run has SQL");
+        // It draws from a copy, so that the other seeds are as they would be without it.
+        if self.rng.clone().random_ratio(1, 25) {
+            return self.race_migrations(&habits);
+        }
         let careful = Sql {
             cancels: 0.0,
             drops: 0.0,

@@ -252,7 +252,7 @@ impl Editor<'_, '_> {
             let message = "identity column type must be smallint, integer, or bigint";
             return Err(SqlError::invalid_parameter(message));
         };
-        let (start, increment, name) = sequences::read_options(options)?;
+        let (start, increment, name) = sequences::read_options(options, greatest)?;
         if !(least..=greatest).contains(&start) {
             return Err(SqlError::invalid_parameter("START is out of range"));
         }

@@ -37,8 +37,10 @@ pub(super) enum Change {
 }
 
 /// The first value and the step that these options ask for, and the name among them, if any.
+/// `greatest` is that of the sequence's type.
 pub(super) fn read_options(
     options: &[SequenceOptions],
+    greatest: i64,
 ) -> Result<(i64, i64, Option<&ast::ObjectName>)> {
     let (mut start, mut increment, mut name) = (1, 1, None);
     let mut least = None;
@@ -48,6 +50,7 @@ pub(super) fn read_options(
             SequenceOptions::IncrementBy(written, _) => increment = number(written)?,
             SequenceOptions::OwnedBy(written) => name = written.as_ref(),
             SequenceOptions::MinValue(Some(written)) => least = Some(number(written)?),
+            SequenceOptions::MaxValue(Some(written)) if number(written)? == greatest => {}
             // Values may have gaps whatever the cache, and the column's type bounds them.
             SequenceOptions::MinValue(None)
             | SequenceOptions::MaxValue(None)
@@ -161,7 +164,7 @@ impl Editor<'_, '_> {
         if self.is_taken(&name) {
             return self.skip_if(if_not_exists, already_exists(&name.name));
         }
-        let (start, increment, owner) = read_options(options)?;
+        let (start, increment, owner) = read_options(options, i64::MAX)?;
         let owned_by = owner.map(|column| self.cell_named(&name.schema, column)).transpose()?;
         let id = self.new_relation(&name)?;
         let QualifiedName { schema, name } = name;

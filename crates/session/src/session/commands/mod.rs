@@ -1,5 +1,6 @@
 //! Carrying out the statements that are about the session itself.
 
+mod advisory;
 mod execute;
 mod in_parts;
 
@@ -91,6 +92,7 @@ impl Session {
                 self.forget_named_statements();
                 Outcome::of("DEALLOCATE ALL")
             }
+            Command::Advisory(calls) => self.advisory(calls, call).await?,
             Command::SetSnapshot(position) => self.set_snapshot(position).await?,
             Command::DiscardAll => self.discard_all().await?,
             Command::Declare { name, sql, with_hold } => {
@@ -178,6 +180,7 @@ impl Session {
             Command::Settings(calls) => Some(calls.iter().map(|call| text(&call.column)).collect()),
             Command::SetAbsent => Some([text("set_config")].into()),
             Command::InParts(_) => Some(in_parts::columns()),
+            Command::Advisory(calls) => Some(advisory::columns(calls)),
             Command::Execute { name, .. } => self.statement(name)?.0.description.clone()?,
             Command::Fetch { name, is_move: false, .. } => {
                 self.cursors.get(name).map(|cursor| Arc::clone(&cursor.rows.layout().columns))
@@ -246,6 +249,7 @@ impl Session {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
+        self.unlock_all().await?;
         self.forget_named_statements();
         self.close(None)?;
         self.positions.clear();
