@@ -56,6 +56,8 @@ fn main() -> io::Result<()> {
     let mut bugs = arguments(&source, "planted(");
     bugs.retain(|bug| !["fetch-", "ring-", "cache-"].iter().any(|it| bug.starts_with(it)));
     bugs.extend(OF_CACHES);
+    // No seed makes a cut, or a donor with wrong rows. The store's own tests plant these.
+    bugs.retain(|bug| !["repair-from-any-base", "repair-ignores-tally"].contains(bug));
     fs::write(out.join("planted_bugs.rs"), format!("{bugs:?}"))?;
     fs::write(out.join("bugs_of_caches.rs"), format!("{OF_CACHES:?}"))?;
     fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))

@@ -222,6 +222,9 @@ fn store(page: &mut Page, handle: &ProjectionHandle) {
     page.add("store_merged_bytes_total", stats.merged_bytes, "Bytes written by merges.");
     page.add("store_dropped_versions_total", stats.dropped_versions, "Versions removed below the horizon or that floor.");
     page.add("store_damage_total", handle.health.damages.load(Relaxed), "Times that a damaged file was found.");
+    let repairs = handle.projection.repairs();
+    page.add("store_repaired_files_total", repairs.repaired_files, "Damaged files that were replaced alone, from a peer's versions.");
+    page.add("store_repair_fetched_bytes_total", repairs.fetched_bytes, "Bytes fetched for those.");
     page.flag("store_troubled", handle.health.problem().is_some(), "Whether writing or checking its files is failing.");
 }
 

@@ -7,7 +7,7 @@
 //! - `feed` chooses a log replica, checks its entries against the chain, and applies them.
 //! - `desk` holds what clients wait for: positions, fresh commit points and verdicts.
 //! - `client` builds reads and the transaction retry loop on those waits.
-//! - `peers` talks to other projections, to rebuild from one or to serve as a donor.
+//! - `peers` talks to other projections, to rebuild or repair from one, or to serve as a donor.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 
@@ -37,4 +37,4 @@ pub use error::{Awaited, CommitError, Failure, ReadError, TooLarge, WriteError};
 pub use message::{Effect, PeerMessage, PeerStatus, Strain, Wanted};
 pub use peers::PeerInput;
 pub use placement::Placement;
-pub use status::{LackOfRoom, ProposalTimes, RebuildProgress, State, Status};
+pub use status::{LackOfRoom, ProposalTimes, RebuildProgress, Repairs, State, Status};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use daybook_format::protocol::ToLog;
 use daybook_format::pull::{Piece, Pull};
 use daybook_format::{Hash, LogId, Position, ProjectionId};
-use daybook_store::Chunk;
+use daybook_store::{Chunk, Terms, WantedVersions};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +56,20 @@ pub enum PeerMessage {
         ask: u64,
         bytes: Option<Bytes>,
     },
+    /// From cluster version 8, these four repair one file. They are to the newest state's versions
+    /// what `AskManifest`, `Manifest`, `Pull` and `Chunk` are to the durable state's files.
+    AskTerms {
+        copy: u64,
+    },
+    Terms {
+        copy: u64,
+        terms: Terms,
+    },
+    PullVersions {
+        copy: u64,
+        pull: Pull<WantedVersions>,
+    },
+    Versions(Piece),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +87,15 @@ pub enum Wanted {
 impl PeerMessage {
     /// Whether to send it where it cannot delay the others.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Pull { .. } | Self::Chunk(_))
+        matches!(self, Self::Pull { .. } | Self::PullVersions { .. }) || self.piece().is_some()
+    }
+
+    /// What it carries of a donor's stream.
+    pub fn piece(&self) -> Option<&Piece> {
+        match self {
+            Self::Chunk(piece) | Self::Versions(piece) => Some(piece),
+            _ => None,
+        }
     }
 }
 

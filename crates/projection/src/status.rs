@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use daybook_format::{LogId, Position, ProjectionId, Tip};
+use daybook_store::FileId;
 
 use crate::Failure;
 
@@ -62,6 +63,18 @@ pub struct RebuildProgress {
     pub copied_bytes: u64,
     pub total_bytes: u64,
     pub time_left: Option<Duration>,
+}
+
+/// Of damaged files, one at a time. A store that is emptied and rebuilt is not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Repairs {
+    /// The file in hand.
+    pub file: Option<FileId>,
+    /// `None` while it looks for one.
+    pub donor: Option<ProjectionId>,
+    /// These two are totals since this process started.
+    pub repaired_files: u64,
+    pub fetched_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -280,7 +280,7 @@ fn a_damaged_store_that_is_ahead_of_the_log_is_kept() {
 fn ticks_go_on_while_a_repair_waits_for_the_disk() {
     let mut cluster = Cluster::with_rows(400);
     let disk = cluster.disk.copy(0);
-    disk.remove(&runs(&disk)[0]).unwrap();
+    runs(&disk).iter().for_each(|name| disk.remove(name).unwrap());
     let (slot, ticks) = (Arc::new(Mutex::new(None::<Projection>)), Arc::new(AtomicU64::new(0)));
     let (projection, count, folder) = (slot.clone(), ticks.clone(), disk.clone());
     let tick = move || {
@@ -299,4 +299,44 @@ fn ticks_go_on_while_a_repair_waits_for_the_disk() {
     cluster.until("it serves", |_| second.status().state == State::Serving);
     assert!(ticks.load(Relaxed) >= 3 && second.store().damage().is_none());
     assert_eq!(second.view().tip(), cluster.first.view().tip());
+}
+
+/// A second projection whose disk is a copy of the first's, less one table.
+fn with_missing_table(cluster: &mut Cluster) -> (Projection, SimDisk) {
+    let disk = cluster.disk.copy(0);
+    let is_table = |name: &String| disk.read(name).unwrap().unwrap().starts_with(b"daytabl");
+    disk.remove(&runs(&disk).into_iter().find(is_table).unwrap()).unwrap();
+    (cluster.start_second(disk.clone()), disk)
+}
+
+fn digest(projection: &Projection, position: Position) -> daybook_format::Hash {
+    let mut digest = projection.view().digest(position, Position::ORIGIN).unwrap();
+    std::iter::repeat_with(|| digest.step().unwrap()).flatten().next().unwrap()
+}
+
+#[test]
+fn one_missing_file_is_repaired_alone() {
+    let mut cluster = Cluster::with_rows(400);
+    let (second, disk) = with_missing_table(&mut cluster);
+    let kept = second.store().durable().position;
+    cluster.until("it is repaired", |_| {
+        assert!(second.store().durable().position >= kept, "it was emptied");
+        second.repairs().repaired_files == 1
+    });
+    assert!(second.store().damage().is_none() && second.status().state == State::Serving);
+    assert!(second.repairs().fetched_bytes < disk.used_bytes() / 10);
+    assert_eq!(digest(&second, kept), digest(&cluster.first, kept));
+}
+
+#[test]
+fn a_file_that_no_peer_can_repair_leads_to_a_rebuild() {
+    let mut cluster = Cluster::with_rows(400);
+    let kept = cluster.first.store().durable().position;
+    let expected = digest(&cluster.first, kept);
+    cluster.first.fail(Failure::Store("so that there is no donor".into()));
+    let (second, _) = with_missing_table(&mut cluster);
+    cluster.until("it is emptied", |_| second.store().is_under_repair());
+    cluster.until("it serves", |_| second.status().state == State::Serving);
+    assert!(second.store().damage().is_none() && second.repairs().repaired_files == 0);
+    assert_eq!(digest(&second, kept), expected);
 }

@@ -10,6 +10,7 @@
 //! - `caches` adds snapshots to some of those, and projections that rest on them.
 //! - `broken_link` cuts one link between sites, and requires all of them to serve.
 //! - `sites` tells the nodes their sites, fails whole ones, and follows the feeds and the lead.
+//! - `repairs` keeps spoiling the projections' tables, which they repair from each other.
 //! - `sql` gives the projections of the last seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
@@ -31,6 +32,7 @@ mod lone_fault;
 mod overload;
 mod planted;
 mod profile;
+mod repairs;
 mod run;
 mod script;
 mod sites;
@@ -45,6 +47,7 @@ pub use broken_link::BROKEN_LINK_SEEDS;
 pub use caches::CACHED_SEEDS;
 pub use campaign::campaign;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
+pub use repairs::REPAIR_SEEDS;
 pub use run::{RARE_PATHS, Report, Tally, run};
 pub use script::{SCENARIOS, run_script};
 pub use sites::SITE_SEEDS;

@@ -6,7 +6,7 @@ use daybook_format::probe;
 
 use crate::{
     BROKEN_LINK_SEEDS, CACHED_SEEDS, FIRST_ARCHIVED_SEED, FIRST_SQL_SEED, FIRST_WITNESSED_SEED,
-    OLD_READS_SEEDS, SITE_SEEDS, campaign, run,
+    OLD_READS_SEEDS, REPAIR_SEEDS, SITE_SEEDS, campaign, run,
 };
 
 /// Every name that the log, the store and the projection pass to [`probe::planted`].
@@ -27,6 +27,7 @@ pub fn first_seed_for(bug: &str) -> u64 {
         Some(("witness", _)) => FIRST_WITNESSED_SEED,
         Some(("trim", _)) => FIRST_ARCHIVED_SEED,
         Some(("link" | "silence", _)) => BROKEN_LINK_SEEDS.start,
+        Some(("repair", _)) => REPAIR_SEEDS.start,
         Some(("site", _)) => SITE_SEEDS.start,
         Some(("sql", _)) => FIRST_SQL_SEED,
         Some(("reads", _)) => OLD_READS_SEEDS.start,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_format::ClusterVersion;
 use daybook_log::Sizes;
 use daybook_store::Options;
 use rand::Rng;
@@ -17,6 +18,8 @@ use crate::world::Weather;
 pub enum Plot {
     /// Checks safety throughout, and progress once they have healed.
     ManyFaults,
+    /// The same, while the projections' tables keep decaying.
+    Decay,
     /// Bounds every wait beside it.
     LoneFault,
     /// Bounds the wait in every site, and the elections.
@@ -48,6 +51,8 @@ pub struct Profile {
     pub rebuild_backlog: u64,
     /// The bytes a second at which a projection reads its files for its peers.
     pub donor_rate: Option<u32>,
+    /// What the projections' cores are told that the cluster has reached.
+    pub version: ClusterVersion,
     /// In place of the default, within which a short log is replayed before any copy can win.
     pub copy_trial: Option<Duration>,
     pub wait_limit: Duration,
@@ -99,6 +104,7 @@ impl Profile {
             freshness: Duration::from_secs(10),
             rebuild_backlog: 1_000_000,
             donor_rate: None,
+            version: ClusterVersion::NEWEST,
             copy_trial: None,
             wait_limit: Duration::from_secs(5),
             plot: Plot::ManyFaults,

@@ -11,6 +11,7 @@ use crate::broken_link::BROKEN_LINK_SEEDS;
 use crate::caches::CACHED_SEEDS;
 use crate::check::count_to;
 use crate::profile::{Plot, Profile};
+use crate::repairs::REPAIR_SEEDS;
 use crate::sites::SITE_SEEDS;
 use crate::sql::{FIRST_SQL_SEED, OLD_READS_SEEDS, TRIMMED_SQL_SEEDS};
 use crate::witnesses::FIRST_WITNESSED_SEED;
@@ -68,6 +69,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         _ if CACHED_SEEDS.contains(&seed) => Profile::cached,
         _ if BROKEN_LINK_SEEDS.contains(&seed) => Profile::broken_link,
         _ if SITE_SEEDS.contains(&seed) => Profile::with_sites,
+        _ if REPAIR_SEEDS.contains(&seed) => Profile::decaying,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
         _ if TRIMMED_SQL_SEEDS.contains(&seed) => Profile::with_trimmed_sql,
@@ -82,11 +84,14 @@ pub fn run(seed: u64, verbose: bool) -> Report {
             Plot::Overload => return world.suffer_overload(),
             Plot::Contention => return world.suffer_contention(),
             Plot::Sql => return world.serve_sql(),
-            Plot::ManyFaults => {}
+            Plot::ManyFaults | Plot::Decay => {}
         }
         world.start_load();
         world.start_faults();
-        world.run_for(world.profile.duration);
+        match world.profile.plot {
+            Plot::Decay => world.run_with_decay(),
+            _ => world.run_for(world.profile.duration),
+        }
         world.heal_and_check();
         world.check_records_commit();
         world.check_witnesses_recover();

@@ -63,7 +63,9 @@ fn fixed_seeds_keep_every_promise() {
         );
     }
     let mut never = tally.never_reached();
-    never.retain(|path| !["witness-", "trim-", "cache-"].iter().any(|it| path.starts_with(it)));
+    never.retain(|path| {
+        !["witness-", "trim-", "cache-", "repair-"].iter().any(|it| path.starts_with(it))
+    });
     never.retain(|path| !UNREACHED.contains(path));
     let are_seldom = never.iter().all(|path| SELDOM_REACHED.contains(path));
     assert!(are_seldom && never.len() <= MOST_LEFT_OUT, "the faults no longer reach {never:?}");

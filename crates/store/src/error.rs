@@ -32,8 +32,22 @@ pub enum StoreError {
     BadEntry { position: Position, cause: DecodeError },
 
     /// Nothing from the damaged part was served. Also reported by [`crate::Store::damage`].
-    #[error("store file {file} is damaged ({problem}); rebuild from a peer or from the log")]
-    Damaged { file: String, problem: String },
+    #[error(
+        "store file {file} is damaged ({problem}), and must be replaced from a peer or the log"
+    )]
+    Damaged {
+        file: String,
+        problem: String,
+        /// Whether a table or a dictionary has only lost the bytes that were written to it.
+        is_decay: bool,
+    },
+
+    /// A read has waited for as long as it may for a decayed file's replacement.
+    #[error(
+        "store file {file} is damaged, and this projection has not yet replaced it; retry, or use \
+         another projection"
+    )]
+    Unrepaired { file: String },
 
     #[error("store format version {found} is newer than this build; upgrade Daybook")]
     NewerFormat { found: u8 },
@@ -70,4 +84,15 @@ pub enum StoreError {
 
     #[error("this store is a caching projection's, and lacks the older files; use a full one's")]
     Caching,
+}
+
+impl StoreError {
+    /// Damage that no repair of one file can mend.
+    pub(crate) fn damaged(file: impl ToString, problem: impl ToString) -> Self {
+        Self::Damaged { file: file.to_string(), problem: problem.to_string(), is_decay: false }
+    }
+
+    pub fn is_decay(&self) -> bool {
+        matches!(self, Self::Damaged { is_decay: true, .. })
+    }
 }

@@ -4,6 +4,7 @@
 //! [`StoredFile`]: the durable manifest, a view, an export, a merge or an import. Letting go does
 //! no I/O. It only queues the file for [`Folder::sweep`].
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -18,9 +19,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::caching::{Base, Borrowed};
+use crate::layout::Layout;
 use crate::prompt_cache::PromptCache;
+use crate::store::Shared;
 use crate::table::PageCache;
-use crate::{Chunk, Options, Result, StoreError};
+use crate::{Chunk, Options, Result, StoreError, Wait};
 
 const FINISHED: &str = ".run";
 const UNFINISHED: &str = ".part";
@@ -93,11 +96,16 @@ pub struct Folder {
     /// The times of some entries, for finding a position by its time.
     pub times: PromptCache<Position, Timestamp>,
     damage: Mutex<BTreeMap<FileId, StoreError>>,
+    /// Whether `damage` has any, for readers, who take no lock.
+    has_damage: AtomicBool,
     fatal: OnceLock<StoreError>,
     next_draft: AtomicU64,
     pub reads: AtomicU64,
     /// Set as a caching store opens.
     pub borrowed: OnceLock<Borrowed>,
+    /// These two let a read that meets a decayed file go on from its replacement.
+    pub store: OnceLock<Weak<Shared>>,
+    pub wait: OnceLock<Wait>,
 }
 
 pub fn io_error(file: impl fmt::Display, cause: io::Error) -> StoreError {
@@ -146,10 +154,13 @@ impl Folder {
                 UnitWeighter,
             ),
             damage: Mutex::default(),
+            has_damage: AtomicBool::new(false),
             fatal: OnceLock::new(),
             next_draft: AtomicU64::new(next_draft),
             reads: AtomicU64::new(0),
             borrowed: OnceLock::new(),
+            store: OnceLock::new(),
+            wait: OnceLock::new(),
         });
         // The last process may have died between renaming a manifest and syncing. Removing the
         // files of the manifest before it is safe only once that rename is durable.
@@ -233,7 +244,22 @@ impl Folder {
     /// Drops what is known about a file's present copy.
     pub fn forget(&self, id: FileId) {
         self.handles.remove(&id);
-        self.damage.lock().remove(&id);
+        let mut damage = self.damage.lock();
+        damage.remove(&id);
+        self.has_damage.store(!damage.is_empty(), Ordering::Relaxed);
+    }
+
+    /// Whether damage has been found in any file that is still here.
+    #[inline]
+    pub fn has_damage(&self) -> bool {
+        self.has_damage.load(Ordering::Relaxed)
+    }
+
+    /// The damage found so far in the files of `layout`.
+    pub fn damaged_files(&self, layout: &Layout) -> Vec<(FileId, StoreError)> {
+        let (mut damage, files) = (self.damage.lock().clone(), LazyCell::new(|| layout.files()));
+        damage.retain(|id, _| files.contains_key(id));
+        damage.into_iter().collect()
     }
 
     /// The damage found so far in files that `in_use` accepts.
@@ -266,7 +292,7 @@ impl Folder {
 
     pub fn read_small(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.disk.read(name).map_err(|cause| match daybook_disk::is_damage(&cause) {
-            true => StoreError::Damaged { file: name.into(), problem: cause.to_string() },
+            true => StoreError::damaged(name, cause),
             false => io_error(name, cause),
         })
     }
@@ -360,22 +386,36 @@ impl StoredFile {
     /// Records and describes damage in this file. Of a published one, it has only had wrong bytes.
     #[cold]
     pub fn damaged(&self, problem: impl fmt::Display) -> StoreError {
+        self.note_damage(problem, false)
+    }
+
+    /// The same, when the file has only lost the bytes that were written to it.
+    #[cold]
+    pub fn decayed(&self, problem: impl fmt::Display) -> StoreError {
+        self.note_damage(problem, true)
+    }
+
+    fn note_damage(&self, problem: impl fmt::Display, is_decay: bool) -> StoreError {
         if self.base.is_some() && !probe::planted("cache-miss-is-damage") {
             return StoreError::Unfetched { file: self.file.id, problem: problem.to_string() };
         }
         probe::reached("store-damage-found");
-        let error =
-            StoreError::Damaged { file: self.file.id.to_string(), problem: problem.to_string() };
+        let (file, problem) = (self.file.id.to_string(), problem.to_string());
+        let error = StoreError::Damaged { file, problem, is_decay };
         self.folder.handles.remove(&self.file.id);
-        self.folder.damage.lock().insert(self.file.id, error.clone());
+        let mut damage = self.folder.damage.lock();
+        if damage.get(&self.file.id).is_none_or(StoreError::is_decay) {
+            damage.insert(self.file.id, error.clone());
+        }
+        self.folder.has_damage.store(true, Ordering::Relaxed);
         error
     }
 
     fn failed(&self, cause: io::Error) -> StoreError {
         match cause.kind() {
-            io::ErrorKind::NotFound => self.damaged("it is missing"),
-            io::ErrorKind::UnexpectedEof => self.damaged("it is too short"),
-            _ if daybook_disk::is_damage(&cause) => self.damaged(cause),
+            io::ErrorKind::NotFound => self.decayed("it is missing"),
+            io::ErrorKind::UnexpectedEof => self.decayed("it is too short"),
+            _ if daybook_disk::is_damage(&cause) => self.decayed(cause),
             _ => io_error(self.file.id, cause),
         }
     }
@@ -429,7 +469,7 @@ impl StoredFile {
             return Ok(());
         }
         Err(self
-            .damaged(format_args!("wrong checksum for bytes {} to {}", extent.start, extent.end)))
+            .decayed(format_args!("wrong checksum for bytes {} to {}", extent.start, extent.end)))
     }
 
     pub fn read(&self, extent: Extent) -> Result<Vec<u8>> {

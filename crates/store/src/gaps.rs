@@ -71,8 +71,8 @@ impl Gaps {
     pub fn refute(&self) -> StoreError {
         self.unchecked.lock().clear();
         self.notes.write().clear();
-        let problem = "a note of deleted keys hides a live row".into();
-        self.damage.get_or_init(|| StoreError::Damaged { file: MANIFEST.into(), problem }).clone()
+        let problem = "a note of deleted keys hides a live row";
+        self.damage.get_or_init(|| StoreError::damaged(MANIFEST, problem)).clone()
     }
 
     pub fn damage(&self) -> Option<StoreError> {

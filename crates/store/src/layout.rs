@@ -120,8 +120,7 @@ impl Layout {
 
     /// With a `label`, all that the manifest names becomes a base.
     pub fn decode_as(bytes: &[u8], folder: &Arc<Folder>, label: Option<Vec<u8>>) -> Result<Self> {
-        let damaged =
-            |problem: &str| StoreError::Damaged { file: MANIFEST.into(), problem: problem.into() };
+        let damaged = |problem: &str| StoreError::damaged(MANIFEST, problem);
         let (content, checksum) =
             bytes.split_last_chunk().ok_or_else(|| damaged("it is too short"))?;
         if xxh3_64(content) != u64::from_le_bytes(*checksum) {
@@ -183,6 +182,12 @@ impl Layout {
         are_runs_in_order(&layout)
             .then_some(layout)
             .ok_or_else(|| damaged("its runs are out of order"))
+    }
+
+    /// How far a run that starts at the origin has been cleaned up.
+    pub fn cleaned_in(&self, run: &Run) -> Position {
+        let merged = run.meta.merging.map(|it| it.horizon).unwrap_or_default();
+        self.cleaned.max(merged).min(run.meta.span.last)
     }
 
     /// Where the base ends, or the origin.

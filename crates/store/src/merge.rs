@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use daybook_format::{KeyHash, Op, Position, Space, Time, probe, reads};
 
@@ -46,6 +46,8 @@ pub struct Merger {
     sweep_at: Time,
     /// Runs that could not be merged, and until when they are left alone. Others go on merging.
     too_large: Vec<(Span, Time)>,
+    /// Runs that a repair is working on.
+    spared: Weak<Span>,
     cleaner: Cleaner,
     /// [`policy::end_of_burst`], and since when it has been there.
     burst: Option<(Position, Time)>,
@@ -64,6 +66,15 @@ impl Merger {
             self.aside = end;
         }
         end
+    }
+
+    /// Leaves the runs in `span` alone for as long as the result lives. It must not end inside an
+    /// unfinished merge.
+    pub fn spare(&mut self, span: Span) -> Arc<Span> {
+        self.jobs.retain(|job| job.plan.span.first > span.last || job.plan.span.last < span.first);
+        let span = Arc::new(span);
+        self.spared = Arc::downgrade(&span);
+        span
     }
 
     pub fn step(&mut self, store: &Shared, now: Time) -> Result<Progress> {
@@ -109,6 +120,7 @@ impl Merger {
         let (layout, jobs) = (store.layout(), self.jobs.iter().map(|job| job.plan.span));
         let layout = layout.own_after(self.aside);
         let taken = jobs.chain(self.too_large.iter().map(|&(span, _)| span));
+        let taken = taken.chain(self.spared.upgrade().map(|span| *span));
         let busy = |run: &Run| taken.clone().any(|span| span.contains(run.meta.span));
         if let Some(plan) =
             layout.runs.iter().filter(|run| !busy(run)).find_map(|run| Plan::resume(run))
@@ -237,7 +249,7 @@ impl Job {
                     let usual = Trained::load(usual_dictionary(&tables))?;
                     let dictionary =
                         sampler.trainer.finish(usual, WORTHWHILE_PERCENT, &store.folder)?;
-                    let writing = Writing::new(store, &self.plan, dictionary)?;
+                    let writing = Writing::new(store, &mut self.plan, dictionary)?;
                     self.phase = Phase::Writing(Box::new(writing));
                 }
                 Ok(true)
@@ -324,6 +336,12 @@ impl Input {
         Ok(Some(input))
     }
 
+    /// The tally of the current version and all after it.
+    fn unread(&self) -> Tally {
+        let tables = self.later.iter().chain([self.cursor.table()]);
+        tables.map(|table| table.meta.tally).sum::<Tally>() + self.tally - self.seen
+    }
+
     #[inline]
     fn count(&mut self) -> Result<()> {
         let version = self.cursor.tallied()?;
@@ -370,12 +388,17 @@ struct Writing {
 }
 
 impl Writing {
-    fn new(store: &Shared, plan: &Plan, dictionary: Trained) -> Result<Self> {
+    fn new(store: &Shared, plan: &mut Plan, dictionary: Trained) -> Result<Self> {
         let layout = store.layout();
         let inputs = plan.inputs(&layout).filter_map(|run| Input::open(&run).transpose());
-        let inputs = Heap::new(inputs.map(|input| input.map(Box::new)).collect::<Result<_>>()?);
-        // A part is packed as its run is.
+        let inputs: Vec<_> = inputs.map(|input| input.map(Box::new)).collect::<Result<_>>()?;
         let whole = layout.runs.iter().find(|run| run.meta.span == plan.span);
+        if let Some(output) = whole.filter(|_| plan.merging.inputs == Tally::default()) {
+            let unread = inputs.iter().map(|input| input.unread()).sum();
+            plan.merging.inputs = output.tally + plan.merging.dropped + unread;
+        }
+        let inputs = Heap::new(inputs);
+        // A part is packed as its run is.
         let versions = plan.merging.inputs.versions.max(whole.map_or(0, |run| run.tally.versions));
         let writer = RunWriter::new(
             store.folder.clone(),

@@ -81,7 +81,7 @@ impl Finder {
                 self.first_batches.insert(meta.file.id, first);
                 if first.is_some_and(|first| first <= floor) {
                     self.first_batches.extend(known);
-                    return Ok(Some((run.meta.span, with_whole_keys(run, number))));
+                    return Ok(Some((run.meta.span, run.with_whole_keys(number..number + 1))));
                 }
             }
         }
@@ -100,11 +100,4 @@ fn first_batch(run: &Arc<Run>) -> Result<Option<Position>> {
         }
     }
     Ok(Some(cursor.position()))
-}
-
-fn with_whole_keys(run: &Run, number: usize) -> Range<usize> {
-    let starts_key = |&number: &usize| run.tables[number].meta.first_fence == Position::ORIGIN;
-    let count = run.tables.len();
-    (0..=number).rfind(starts_key).unwrap_or(0)
-        ..(number + 1..count).find(starts_key).unwrap_or(count)
 }

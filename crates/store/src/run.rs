@@ -25,7 +25,8 @@ impl Span {
 pub struct Merging {
     pub horizon: Position,
     /// Of all the inputs when the merge began, corrected for each value that has been coded again.
-    /// At its end, this is the output plus `dropped`.
+    /// At its end, this is the output plus `dropped`. A repair of one of its tables leaves it empty,
+    /// and it is counted again when the merge resumes.
     pub inputs: Tally,
     pub dropped: Tally,
 }
@@ -66,6 +67,14 @@ impl Run {
     /// Some of its tables, as a run.
     pub fn part(&self, tables: std::ops::Range<usize>) -> Self {
         Self::new(self.meta.clone(), self.tables[tables].to_vec())
+    }
+
+    /// Widens a range of its tables, until they share no key with the others.
+    pub fn with_whole_keys(&self, tables: std::ops::Range<usize>) -> std::ops::Range<usize> {
+        let starts_key = |&number: &usize| self.tables[number].meta.first_fence == Position::ORIGIN;
+        let count = self.tables.len();
+        (0..=tables.start).rfind(starts_key).unwrap_or(0)
+            ..(tables.end..count).find(starts_key).unwrap_or(count)
     }
 
     /// The last table that starts at or before the key and position. `lead` is the key's.

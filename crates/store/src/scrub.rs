@@ -34,7 +34,7 @@ impl FileCheck {
     /// As [`Self::step`], for a finished file. Returns whether it is done; damage is an error.
     pub fn step_stored(&mut self, stored: &StoredFile, chunk_bytes: usize) -> Result<bool> {
         match self.step(stored.file, chunk_bytes, |offset, chunk| stored.read_at(offset, chunk))? {
-            Some(false) => Err(stored.damaged("its contents do not match its name")),
+            Some(false) => Err(stored.decayed("its contents do not match its name")),
             verdict => Ok(verdict.is_some()),
         }
     }

@@ -7,6 +7,7 @@ use daybook_format::codec::{Decoder, put_varint};
 use daybook_format::{DecodeError, Position, Space, Timestamp, row};
 
 use crate::Stamp;
+use crate::source::Window;
 
 pub const SPACE: Space = Space::RESERVED;
 
@@ -32,6 +33,18 @@ pub fn key(position: Position) -> [u8; 12] {
     let mut key = [u8::MAX; 12];
     key[Space::PREFIX_BYTES..].copy_from_slice(&(position.get() / KEY_ENTRIES).to_be_bytes());
     key
+}
+
+/// The positions whose packs have keys from `first` to `last`, both included. Each is a key of some
+/// version, so one in this space has the form of a pack's.
+pub fn positions(first: &[u8], last: &[u8]) -> Window {
+    let number = |key: &[u8]| key.strip_prefix(&SPACE.prefix())?.try_into().ok();
+    let before = |number: u64| Position::new(number.saturating_mul(KEY_ENTRIES).saturating_sub(1));
+    let [first, last] = [first, last].map(|key| number(key).map(u64::from_be_bytes));
+    Window {
+        after: first.map_or(Position::ORIGIN, before),
+        through: last.map_or(Position::ORIGIN, |number| before(number.saturating_add(1))),
+    }
 }
 
 /// The last position that may share a pack with `position`.

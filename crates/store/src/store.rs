@@ -238,8 +238,7 @@ impl Store {
         }
         let manifest = folder.read_small(MANIFEST)?;
         if manifest.is_none() && Self::has_lost_manifest(&*disk)? {
-            let (file, problem) = (MANIFEST.into(), "it is missing".into());
-            return Err(StoreError::Damaged { file, problem });
+            return Err(StoreError::damaged(MANIFEST, "it is missing"));
         }
         if manifest.is_some() && !matches!(folder.read_small(EMPTIED), Ok(None)) {
             // A reader's folder cannot be changed.
@@ -249,10 +248,12 @@ impl Store {
         let layout = layout.unwrap_or_default();
         let present = folder.present()?;
         for (_, missing) in layout.files().iter().filter(|(id, _)| !present.contains(id)) {
-            missing.damaged("it is missing");
+            missing.decayed("it is missing");
         }
         let importing = Mutex::new(transfer::unfinished(&folder, manifest.as_deref())?);
-        Ok(Self(Arc::new(Shared { importing, ..Shared::new(folder, options, layout) })))
+        let shared = Arc::new(Shared { importing, ..Shared::new(folder, options, layout) });
+        shared.folder.store.get_or_init(|| Arc::downgrade(&shared));
+        Ok(Self(shared))
     }
 
     pub(crate) fn follower(main: &Shared, layout: Layout) -> Self {
@@ -356,8 +357,9 @@ impl Store {
 
     /// Damage that a read or a step has found in a file that the store still uses.
     pub fn damage(&self) -> Option<StoreError> {
-        let files = std::cell::LazyCell::new(|| self.0.layout().files());
-        self.0.folder.damage(|id| files.contains_key(&id)).or_else(|| self.0.layout().gaps.damage())
+        let layout = self.0.layout();
+        let first = self.0.folder.damaged_files(&layout).into_iter().next();
+        first.map(|(_, error)| error).or_else(|| layout.gaps.damage())
     }
 
     /// Durably returns to the origin. Open views stay valid.

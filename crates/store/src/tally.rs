@@ -1,7 +1,7 @@
 //! An order-independent digest of a set of versions.
 
 use std::iter::Sum;
-use std::ops::{Add, AddAssign};
+use std::ops::{Add, AddAssign, Sub};
 
 use daybook_format::KeyHash;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,14 @@ impl Add for Tally {
     #[inline]
     fn add(self, other: Self) -> Self {
         Self { versions: self.versions + other.versions, sum: self.sum.wrapping_add(other.sum) }
+    }
+}
+
+impl Sub for Tally {
+    type Output = Self;
+
+    fn sub(self, part: Self) -> Self {
+        Self { versions: self.versions - part.versions, sum: self.sum.wrapping_sub(part.sum) }
     }
 }
 

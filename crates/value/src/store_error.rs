@@ -14,8 +14,11 @@ impl From<StoreError> for SqlError {
             StoreError::ReadsLeft { .. } => SqlState::SERIALIZATION_FAILURE,
             StoreError::Damaged { .. } => SqlState::DATA_CORRUPTED,
             StoreError::DiskFull { .. } => SqlState::DISK_FULL,
-            StoreError::Unfetched { .. } if let Err(stop) = patience::check() => return stop,
-            StoreError::Unfetched { .. } => SqlState::WAIT_LIMIT,
+            StoreError::Unfetched { .. } | StoreError::Unrepaired { .. } => match patience::check()
+            {
+                Err(stop) => return stop,
+                Ok(()) => SqlState::WAIT_LIMIT,
+            },
             _ => SqlState::IO_ERROR,
         };
         Self::new(code, error.to_string())

@@ -7,10 +7,11 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use daybook_cluster::{Membership, Network, Roster};
+use daybook_cluster::{Membership, Network, Peer, Roster};
 use daybook_lock::Mutex;
-use daybook_projection::{PeerInput, Projection, TICK};
+use daybook_projection::{PeerInput, Projection, Repairs, TICK};
 use daybook_store::{Progress, Store, StoreError};
+use daybook_value::patience::{CHECK_GAP, Patience};
 use tokio::sync::watch;
 
 use super::budget::{Spent, Work, rest_after};
@@ -72,13 +73,14 @@ pub(crate) struct StoreHealth {
     problems: Mutex<BTreeMap<&'static str, String>>,
     /// When each chore's present step began.
     stepping: Mutex<BTreeMap<&'static str, Instant>>,
+    repairs: Mutex<Repairs>,
     pub damages: AtomicU64,
 }
 
 impl StoreHealth {
     pub fn problem(&self) -> Option<String> {
-        let problem = self.problems.lock().values().next().cloned();
-        problem.or_else(|| {
+        let problem = describe(*self.repairs.lock());
+        problem.or_else(|| self.problems.lock().values().next().cloned()).or_else(|| {
             let (&chore, &began) = self.stepping.lock().iter().min_by_key(|it| *it.1)?;
             let seconds = Some(began.elapsed()).filter(|&it| it >= OVERDUE)?.as_secs();
             Some(format!(
@@ -92,9 +94,46 @@ impl StoreHealth {
         let Some(error) = error else { return drop(problems.remove(chore)) };
         if problems.insert(chore, error.to_string()).is_none() {
             tracing::error!(chore, %error, "the store met a problem");
-            self.damages.fetch_add(matches!(error, StoreError::Damaged { .. }).into(), Relaxed);
+            // The file in hand has been counted.
+            let is_new = matches!(error, StoreError::Damaged { file, .. }
+                if self.repairs.lock().file.is_none_or(|it| it.to_string() != *file));
+            self.damages.fetch_add(is_new.into(), Relaxed);
         }
     }
+
+    fn note_repairs(&self, now: Repairs) {
+        let before = std::mem::replace(&mut *self.repairs.lock(), now);
+        if let Some(file) = before.file.filter(|_| now.repaired_files > before.repaired_files) {
+            tracing::info!(%file, "repaired a damaged file");
+        }
+        if let Some(file) = now.file.filter(|_| now.file != before.file) {
+            tracing::error!(%file, "a store file is damaged");
+            let is_counted = self.problems.lock().values().any(|it| it.contains(&file.to_string()));
+            self.damages.fetch_add((!is_counted).into(), Relaxed);
+        }
+    }
+}
+
+fn describe(repairs: Repairs) -> Option<String> {
+    let how = match repairs.donor {
+        Some(donor) => format!("it is being repaired from {}", Peer::Projection(donor)),
+        None => "the projection is looking for a peer to repair it from".into(),
+    };
+    Some(format!("store file {} is damaged, and {how}; check the disk", repairs.file?))
+}
+
+/// A client's read waits within its limit. The node's own work fails at once, and tries again.
+fn wait_for_repair(is_over: &dyn Fn() -> bool) -> bool {
+    let patience = Patience::begin();
+    let must_wait = || patience.is_for_client() && !is_over();
+    if must_wait() {
+        crate::folder::step_aside(&mut || {
+            while must_wait() && !patience.has_ended() {
+                sleep(CHECK_GAP);
+            }
+        });
+    }
+    patience.has_ended() && must_wait()
 }
 
 /// Returns the way to the thread that talks to other projections.
@@ -106,16 +145,17 @@ pub(super) fn start(
     pace: &Arc<Pace>,
 ) -> SyncSender<PeerInput> {
     let (peers, inputs) = sync_channel(PEER_QUEUE);
+    projection.store().wait_for_repairs(wait_for_repair);
     for chore in &CHORES {
         let (store, health, peers) = (projection.store().clone(), health.clone(), peers.clone());
         let pace = pace.clone();
         let repeat = move || chore.repeat(&store, &pace, &health, &peers);
         spawn_worker(chore.name, Priority::Background, repeat);
     }
-    let (projection, network, rosters) =
-        (projection.clone(), network.clone(), membership.watch_roster());
+    let (projection, network, health) = (projection.clone(), network.clone(), health.clone());
+    let rosters = membership.watch_roster();
     spawn_worker("peers", Priority::Normal, move || {
-        talk_to_peers(&projection, &network, rosters, &inputs)
+        talk_to_peers(&projection, &network, &health, rosters, &inputs)
     });
     peers
 }
@@ -157,6 +197,7 @@ impl Chore {
 fn talk_to_peers(
     projection: &Projection,
     network: &Network,
+    health: &StoreHealth,
     mut rosters: watch::Receiver<Arc<Roster>>,
     inputs: &Receiver<PeerInput>,
 ) {
@@ -180,5 +221,6 @@ fn talk_to_peers(
         }
         projection.step_peers(input, &mut effects);
         super::send(network, &mut effects);
+        health.note_repairs(projection.repairs());
     }
 }

@@ -23,7 +23,7 @@ use daybook_format::protocol::{Answer, Leadership, Query, ToLog};
 use daybook_format::{Header, Kind, LogId, Position, Refusal, Time, Timestamp, Tip};
 use daybook_store::View;
 
-use crate::{Config, Effect, Failure, ProposalTimes, State};
+use crate::{Config, Effect, Failure, ProposalTimes, Repairs, State};
 use backpressure::Backpressure;
 pub(crate) use commit_points::CommitPoint;
 use commit_points::{Ask, CommitPoints};
@@ -68,7 +68,7 @@ pub(crate) struct Desk {
     backpressure: Backpressure,
     groups: Groups,
     roll_call: RollCall,
-    /// Set while the store is damaged. It keeps `state` from returning to `Serving`.
+    /// Set while a damaged store is emptied and filled again. It keeps `state` from returning to `Serving`.
     repairing: bool,
     /// Whether a fresh commit point has shown that the log is no shorter than the store.
     has_met_log: bool,
@@ -81,6 +81,7 @@ pub(crate) struct Desk {
     /// Whether the host has been woken since the last flush.
     woken: bool,
     pub conflicts: u64,
+    pub repairs: Repairs,
     pub large_entry: LargeEntry,
 }
 
@@ -116,6 +117,7 @@ impl Desk {
             outbox: Vec::new(),
             woken: false,
             conflicts: 0,
+            repairs: Repairs::default(),
             large_entry: LargeEntry::default(),
         }
     }

@@ -1,22 +1,30 @@
-//! Dealings with other projections: rebuilding from one, and being a donor.
+//! Dealings with other projections: rebuilding or repairing from one, and being a donor.
 
 mod base_load;
 mod donor;
 mod jam;
+mod mending;
 mod rebuild;
+mod repair;
+mod tip_check;
 mod transfer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use daybook_format::{Position, ProjectionId, Time};
 use daybook_lock::Mutex;
-use daybook_store::{Published, StoreError};
+use daybook_store::{Donation, Export, Published, StoreError};
 
 use crate::feed::Feed;
 use crate::shared::Shared;
 use crate::{Effect, Failure, PeerMessage, PeerStatus, State};
 use donor::Donor;
 use rebuild::Rebuild;
+use repair::Repair;
+
+/// A gap this long between steps is a pause of the process.
+const OWN_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub enum PeerInput {
@@ -30,8 +38,10 @@ pub enum PeerInput {
 }
 
 pub(crate) struct Peers {
-    donor: Donor,
+    files: Donor<Export>,
+    versions: Donor<Donation>,
     rebuild: Rebuild,
+    repair: Repair,
 }
 
 /// Its data is then kept as evidence.
@@ -41,7 +51,8 @@ fn has_failed(shared: &Shared) -> bool {
 
 impl Peers {
     pub fn new(now: Time, is_empty: bool, feed: Arc<Mutex<Feed>>) -> Self {
-        Self { donor: Donor::default(), rebuild: Rebuild::new(now, is_empty, feed) }
+        let rebuild = Rebuild::new(now, is_empty, feed);
+        Self { files: Donor::new(), versions: Donor::new(), rebuild, repair: Repair::default() }
     }
 
     pub fn step(&mut self, shared: &Shared, input: PeerInput, effects: &mut Vec<Effect>) {
@@ -50,7 +61,10 @@ impl Peers {
         }
         let is_piece = matches!(&input, PeerInput::FromPeer(_, message) if message.is_bulk());
         let outcome = match input {
-            PeerInput::Tick => self.rebuild.tick(shared, effects),
+            PeerInput::Tick => {
+                let repaired = self.repair.tick(shared, effects);
+                self.rebuild.tick(shared, self.repair.has_given_up(), effects).and(repaired)
+            }
             PeerInput::FromPeer(from, message) => self.hear(shared, from, message, effects),
             PeerInput::Members(members) => {
                 shared.desk.lock().roll_call().set_members(shared.config.id, &members);
@@ -70,9 +84,11 @@ impl Peers {
         if let Err(error @ (StoreError::Fatal { .. } | StoreError::NewerFormat { .. })) = outcome {
             shared.desk.lock().fail(Failure::Store(error.to_string()));
         }
-        self.donor.serve(shared.host.now(), effects);
+        self.files.serve(shared.host.now(), effects);
+        self.versions.serve(shared.host.now(), effects);
         if !is_piece {
             shared.gauges.lock().rebuild = self.rebuild.progress();
+            shared.desk.lock().repairs = self.repair.report();
         }
     }
 
@@ -121,15 +137,33 @@ impl Peers {
             (PeerMessage::PeerStatus(status), _) => {
                 shared.desk.lock().roll_call().heard(from, status.applied);
                 self.rebuild.heard(now, from, status);
+                self.repair.heard(shared, from, status);
             }
             (PeerMessage::AskManifest { copy }, Some(_)) if donates => {
-                reply(self.donor.pin(now, from, copy, &shared.store));
+                let manifest = self.files.pin(now, from, copy, || shared.store.export()).manifest();
+                reply(PeerMessage::Manifest { copy, manifest });
             }
-            (PeerMessage::AskManifest { copy }, _) => reply(PeerMessage::Gone { copy }),
+            (PeerMessage::AskTerms { copy }, Some(_)) if donates => {
+                let number = shared.desk.lock().number();
+                let donation = self.versions.pin(now, from, copy, || shared.store.donate(number));
+                reply(PeerMessage::Terms { copy, terms: donation.terms() });
+            }
+            (PeerMessage::AskManifest { copy } | PeerMessage::AskTerms { copy }, _) => {
+                reply(PeerMessage::Gone { copy })
+            }
             (PeerMessage::Pull { copy, pull }, _) => {
-                self.donor.hear(now, from, copy, pull).into_iter().for_each(reply);
+                self.files.hear(now, from, copy, pull).into_iter().for_each(reply);
             }
-            (PeerMessage::Release { copy }, _) => self.donor.release(from, copy),
+            (PeerMessage::PullVersions { copy, pull }, _) => {
+                self.versions.hear(now, from, copy, pull).into_iter().for_each(reply);
+            }
+            (PeerMessage::Release { copy }, _) => {
+                self.files.release(from, copy);
+                self.versions.release(from, copy);
+            }
+            (message, _) if self.repair.awaits(from, &message) => {
+                return self.repair.hear(shared, message, effects);
+            }
             (message, _) => return self.rebuild.hear(shared, from, message, effects),
         }
         Ok(())

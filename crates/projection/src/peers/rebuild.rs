@@ -2,8 +2,8 @@
 //!
 //! A projection that is far behind replays the log and copies a peer at once, for a short trial.
 //! If the copy will end sooner, it stops replaying and follows the log from the copy's position,
-//! so that it is current when the last file arrives. A damaged projection first empties itself.
-//! So does one whose replay has filled the disk, and it then replays nothing until its copy has ended.
+//! so that it is current when the last file arrives. Damage that no repair can mend first empties it.
+//! So does a replay that has filled the disk, and it then replays nothing until its copy has ended.
 //! One that caches copies no peer, and starts from a published state instead.
 //!
 //! Entries that a cut has destroyed cannot be replayed, so a replay from before it begins by loading
@@ -116,9 +116,14 @@ impl Rebuild {
         self.statuses.insert(peer, (now, status));
     }
 
-    pub fn tick(&mut self, shared: &Shared, effects: &mut Vec<Effect>) -> Result<(), StoreError> {
+    pub fn tick(
+        &mut self,
+        shared: &Shared,
+        is_beyond_repair: bool,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), StoreError> {
         let now = shared.host.now();
-        if shared.store.damage().is_some() {
+        if is_beyond_repair && shared.store.damage().is_some() {
             reached("store-damage-found");
             if !shared.desk.lock().is_repairing() {
                 shared.desk.lock().compare_again();

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use daybook_fetch::{Demand, Fetch, Supply};
 use daybook_format::probe::reached;
-use daybook_format::protocol::{Answer, Query};
 use daybook_format::pull::Piece;
-use daybook_format::{LogId, Position, ProjectionId, Time};
+use daybook_format::{Position, ProjectionId, Time};
 use daybook_store::{Chunk, Importer, StoreError};
 
-use crate::desk::Reply;
+use super::OWN_PAUSE;
+use super::tip_check::TipCheck;
 use crate::shared::Shared;
 use crate::{Effect, PeerMessage, RebuildProgress};
 
@@ -21,8 +21,6 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Short, because the catch-up bound has one second to spare.
 const STALL: Duration = Duration::from_millis(300);
-/// A gap this long between steps is a pause of the process.
-const OWN_PAUSE: Duration = Duration::from_secs(1);
 /// Files that may be waiting to be checked and synced.
 const MAX_UNCHECKED_FILES: usize = 8;
 
@@ -43,14 +41,7 @@ pub(super) struct Transfer {
     fetched_bytes: u64,
     /// After a write has failed, nothing is asked for until then.
     resting_until: Time,
-    check: Check,
-}
-
-/// Whether the manifest's position and hash are the log's.
-enum Check {
-    Unasked,
-    Asked(LogId, Reply<Answer>),
-    Passed,
+    check: TipCheck,
 }
 
 impl Transfer {
@@ -67,13 +58,13 @@ impl Transfer {
             coming: VecDeque::new(),
             fetched_bytes: 0,
             resting_until: now,
-            check: Check::Unasked,
+            check: TipCheck::default(),
         }
     }
 
     /// The importer, once the log has vouched for its position.
     pub fn importer(&self) -> Option<&Importer> {
-        self.importer.as_deref().filter(|_| matches!(self.check, Check::Passed))
+        self.importer.as_deref().filter(|_| self.check.has_passed())
     }
 
     /// The donor's horizon, once its manifest is here.
@@ -137,7 +128,7 @@ impl Transfer {
         if !is_heard {
             reached("donor-silent");
         }
-        is_heard && self.check_tip(shared, now)
+        is_heard && self.importer.as_ref().is_none_or(|it| self.check.advance(shared, it.tip()))
     }
 
     /// Returns `false` once the donor's bytes have stopped.
@@ -154,30 +145,6 @@ impl Transfer {
             self.coming.clone()
         });
         supply == Supply::Going
-    }
-
-    /// Moves the check along. Returns `false` if the log has another hash.
-    fn check_tip(&mut self, shared: &Shared, now: Time) -> bool {
-        let Some(tip) = self.importer.as_deref().map(Importer::tip) else { return true };
-        let log = match &mut self.check {
-            Check::Passed => return true,
-            Check::Unasked => shared.gauges.lock().source,
-            Check::Asked(log, reply) => match reply.try_recv() {
-                Ok(None) => return true,
-                Ok(Some(Answer::Entries(stretch))) if stretch.after != tip => {
-                    reached("donor-has-another-history");
-                    return false;
-                }
-                Ok(Some(Answer::Entries(_))) => {
-                    self.check = Check::Passed;
-                    return true;
-                }
-                Ok(Some(_)) | Err(_) => LogId((log.0 + 1) % shared.config.logs),
-            },
-        };
-        let query = Query::Entries { after: tip.position, last: tip.position };
-        self.check = Check::Asked(log, shared.desk.lock().query(log, query, now + RESEND_AFTER));
-        true
     }
 
     pub fn progress(&self) -> Option<RebuildProgress> {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use daybook_disk::SimDisk;
-use daybook_format::{LogId, Position, Term};
+use daybook_format::{ClusterVersion, LogId, Position, Term};
 
 use crate::Report;
 use crate::profile::Profile;
@@ -58,6 +58,7 @@ fn profile(cluster: &Command<'_>) -> Profile {
         keys: cluster.number("rows").unwrap_or(calm.keys),
         rebuild_backlog: cluster.number("rebuild_backlog").unwrap_or(calm.rebuild_backlog),
         donor_rate: cluster.number("donor_rate"),
+        version: cluster.number("version").map_or(calm.version, ClusterVersion),
         feed_from_leader: cluster.text("feed") == Some("leader"),
         apply_time: cluster.number("apply_micros").map_or(calm.apply_time, Duration::from_micros),
         site_round_trip: cluster.duration("round_trip").unwrap_or(calm.site_round_trip),

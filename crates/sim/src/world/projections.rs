@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use daybook_format::protocol::FromLog;
-use daybook_format::{ProjectionId, Time};
+use daybook_format::{ClusterVersion, ProjectionId, Time};
 use daybook_log::ClientId;
 use daybook_projection::{
     Config, Effect, Failure, FeedFrom, Host, Input, PeerInput, PeerMessage, Projection, State, TICK,
@@ -51,8 +51,7 @@ struct Process {
     donated_at: Time,
 }
 
-#[derive(Default)]
-struct Clock(AtomicU64);
+struct Clock(AtomicU64, ClusterVersion);
 
 impl Host for Clock {
     fn now(&self) -> Time {
@@ -61,6 +60,10 @@ impl Host for Clock {
 
     /// The simulator flushes after every piece of work anyway.
     fn wake(&self) {}
+
+    fn cluster_version(&self) -> ClusterVersion {
+        self.1
+    }
 }
 
 impl ProjectionNode {
@@ -112,7 +115,7 @@ impl World {
     pub(super) fn start_projection(&mut self, index: usize) -> Result<(), String> {
         let (peers, caching) = (self.member_ids(), self.prepare_snapshots(index));
         let (node, profile) = (&mut self.projections[index], &self.profile);
-        let mut options = profile.store_options();
+        let mut options = profile.store_options_of(index);
         if profile.tiny && self.rng.random_bool(0.2) {
             options.max_runs = 8;
         }
@@ -136,7 +139,7 @@ impl World {
             (config.report_bytes, config.least_part_bytes) = (1 << 10, 100);
             config.long_proposal_bytes = 400;
         }
-        let clock = Arc::new(Clock(node.machine.clocks(self.now).time.0.into()));
+        let clock = Arc::new(Clock(node.machine.clocks(self.now).time.0.into(), profile.version));
         let store = store.map_err(|error| error.to_string())?;
         let (recovered, inbox) = (store.view().latest(), VecDeque::new());
         let projection = Projection::new(config, store, clock.clone());
@@ -321,8 +324,8 @@ impl World {
                 })
             }
             Effect::ToPeer(to, message) => {
-                if let (PeerMessage::Chunk(piece), Some(rate), Some(Process { donated_at, .. })) =
-                    (&message, self.profile.donor_rate, &mut self.projections[index].process)
+                if let (Some(piece), Some(rate), Some(Process { donated_at, .. })) =
+                    (message.piece(), self.profile.donor_rate, &mut self.projections[index].process)
                 {
                     let time = Duration::from_secs(piece.bytes.len() as u64) / rate;
                     *donated_at = self.now.max(*donated_at) + time;
@@ -336,7 +339,7 @@ impl World {
 
     fn send_to_peer(&mut self, index: usize, to: ProjectionId, message: &PeerMessage) {
         let (id, to) = (self.projections[index].id, Node::Projection(to.index()));
-        if matches!(message, PeerMessage::Pull { .. }) {
+        if matches!(message, PeerMessage::Pull { .. } | PeerMessage::PullVersions { .. }) {
             self.spring_on_copy(index, to);
         }
         let work = || Work::Peer(PeerInput::FromPeer(id, message.clone()));

@@ -14,10 +14,7 @@ impl dyn Reader + '_ {
         while let Some(row) = rows.next()? {
             let mut record =
                 Destruction::decode(row.value, self.when(row.position)?).map_err(|cause| {
-                    StoreError::Damaged {
-                        file: "the record of a destruction".into(),
-                        problem: cause.to_string(),
-                    }
+                    StoreError::damaged("the record of a destruction", cause.to_string())
                 })?;
             if let Some(restore) = self.restore_after(row.position)? {
                 record.steps.push((Step::Restored, self.when(restore)?));

@@ -1,4 +1,5 @@
-//! Reads that go on from the store's present base, once their own cannot be fetched.
+//! Reads that go on from the store's present base, once their own cannot be fetched, and likewise from
+//! the replacement of a decayed file.
 //!
 //! Other files hold the same versions. So a lookup is made again there, and a cursor is opened again
 //! at the last version that it gave.
@@ -37,19 +38,24 @@ impl Needs {
 }
 
 impl View {
-    /// A view on another base that has all that a read `needs`, if that could mend `error`.
+    /// A view on other files that has all that a read `needs`, if that could mend `error`.
     #[cold]
     fn successor(&self, error: StoreError, needs: Needs) -> Result<Self> {
+        let is_unfetched = matches!(error, StoreError::Unfetched { .. });
+        let newest = if is_unfetched { self.on_next_base() } else { self.after_repair(&error)? };
         let find = || {
-            let base = self.parts.layout.base.as_ref()?;
-            let newest = Store(base.left_by.get()?.upgrade()?).view();
-            let has_moved = !Arc::ptr_eq(base, newest.parts.layout.base.as_ref()?);
             let state = needs.state.clamp(self.horizon(), self.tip().position);
-            let view = Snapshot::new(self.clone(), state).renewed(&newest)?.view().clone();
-            let has_batches = !needs.has_batches || view.reads_floor() == self.reads_floor();
-            (has_moved && has_batches).then_some(view)
+            let view = Snapshot::new(self.clone(), state).renewed(&newest?)?.view().clone();
+            (!needs.has_batches || view.reads_floor() == self.reads_floor()).then_some(view)
         };
-        matches!(error, StoreError::Unfetched { .. }).then(find).flatten().ok_or(error)
+        find().ok_or(error)
+    }
+
+    /// The store's newest view, if that has left this one's base.
+    fn on_next_base(&self) -> Option<Self> {
+        let base = self.parts.layout.base.as_ref()?;
+        let newest = Store(base.left_by.get()?.upgrade()?).view();
+        (!Arc::ptr_eq(base, newest.parts.layout.base.as_ref()?)).then_some(newest)
     }
 
     /// Runs a read that has no effect if it fails.
@@ -77,8 +83,12 @@ impl View {
         state: Position,
         open: impl Fn(&Self, &KeyRange) -> Result<Box<dyn Cursor>> + Send + Sync + 'static,
     ) -> Result<Box<dyn Cursor>> {
-        if self.parts.layout.base.is_none() {
-            return open(self, range);
+        // Keeping its place costs a copy of each key, so a cursor does that only if it may need to.
+        if self.parts.layout.base.is_none() && !self.may_meet_damage() {
+            match open(self, range) {
+                Err(error) if error.is_decay() => {}
+                opened => return opened,
+            }
         }
         let (open, rest, needs) = (Arc::new(open), range.clone(), Needs::range(range, state));
         let mark =

@@ -51,7 +51,7 @@ impl DictionaryFile {
         let is_named = |bytes: &[u8]| FileId::new(xxh3_128(bytes)) == self.stored.file.id;
         let sound = self.stored.passes(0, &mut bytes, is_named)?;
         let words = bytes.strip_prefix(&MAGIC).filter(|_| sound);
-        let words = words.ok_or_else(|| self.stored.damaged("wrong checksum"))?;
+        let words = words.ok_or_else(|| self.stored.decayed("wrong checksum"))?;
         Ok(words.as_chunks().0.iter().map(|&word| Word(u128::from_le_bytes(word))).collect())
     }
 }

@@ -34,9 +34,11 @@ impl Trail {
             _ => page.insert((number, table.index_page(root, number)?.into_owned())),
         };
         let extent = index.extent(index.find(key, at));
-        table.get_in(extent, key, at, |buffer| {
+        let found = table.get_in(extent, key, at, |buffer| {
             table.stored.read_through(handle, extent.start.into(), buffer)
-        })
+        });
+        // A repair may give a damaged file's name to a sound one.
+        found.inspect_err(|_| self.0.clear())
     }
 
     fn visit(&mut self, table: &Table) -> Result<&mut Stop> {

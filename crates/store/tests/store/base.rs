@@ -11,6 +11,7 @@ use rand::Rng;
 
 use crate::harness::{Node, digest, drain};
 use crate::model::{Model, key_of};
+use crate::repair::{repair_from, spoil};
 use crate::vetting::vet;
 
 const SIZES: BaseSizes = BaseSizes { piece_bytes: 300, marked_entries: 70 };
@@ -130,6 +131,30 @@ fn a_base_and_the_later_entries_answer_as_the_whole_log_does_through_two_cuts() 
             assert_eq!(alike(&ours, &theirs), alike(&theirs, &ours));
         }
     }
+}
+
+pub fn repairs_beside_a_base(seed: u64) {
+    let mut model = Model::new(seed);
+    let [mut whole, mut made, mut alike] = [0, 1, 2].map(|number| Node::new(seed + number));
+    let cut = go_on_to_a_cut(&mut model);
+    whole.catch_up(&mut model).unwrap();
+    let base = Base::of(whole.store.view(), &model, cut, SIZES);
+    commit(&mut model, &base);
+    [&made, &alike].iter().for_each(|node| base.load_into(node).unwrap());
+    [&mut whole, &mut made, &mut alike].iter_mut().for_each(|node| node.settle(&mut model));
+    for _ in 0..10 {
+        let file = spoil(&made, &mut model).unwrap();
+        let refused = repair_from((&made.store, &whole.store), file, || {});
+        assert!(matches!(refused, Err(StoreError::BadTransfer { .. })), "another base was taken");
+        let (repair, _) = repair_from((&made.store, &alike.store), file, || {}).unwrap().unwrap();
+        repair.install().unwrap();
+    }
+    assert_answers(&made.store.view(), &model, cut);
+}
+
+#[test]
+fn a_file_is_repaired_only_from_a_store_of_the_same_base() {
+    (0..6).for_each(repairs_beside_a_base);
 }
 
 #[test]

@@ -15,6 +15,9 @@ mod long_keys;
 mod lull;
 mod model;
 mod old_reads;
+#[cfg(feature = "planted-bugs")]
+mod planted;
+mod repair;
 mod timelines;
 mod transfer;
 mod vetting;
