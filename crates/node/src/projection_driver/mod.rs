@@ -510,11 +510,7 @@ pub(crate) fn send(network: &Network, effects: &mut Vec<Effect>) {
             }
             Effect::ToLog(to, message) => dispatch.send(Peer::Log(to), Lane::Main, &message),
             Effect::ToPeer(to, message) => {
-                let lane = if matches!(message, PeerMessage::Chunk { .. }) {
-                    Lane::Bulk
-                } else {
-                    Lane::Main
-                };
+                let lane = if message.piece().is_some() { Lane::Bulk } else { Lane::Main };
                 network.send(Peer::Projection(to), lane, &message);
             }
         }
