@@ -152,7 +152,9 @@ async function reads(view, source) {
         isRetained && isQuery(statement ?? "") && link(again, "Ask the same again"),
       ),
       el("time", {}, time?.replace("+00", " UTC")),
-      el("code", {}, value(statement)),
+      statement === null
+        ? box("note", "No statement is shown. None was recorded, or your role is under row security.")
+        : el("code", {}, value(statement)),
       values.length > 0 && box("note", `With ${parameter.join(", ")}`),
     );
   });

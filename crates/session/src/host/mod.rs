@@ -6,6 +6,7 @@ mod functions;
 mod loads;
 mod old_lookups;
 mod policies;
+mod read_log;
 mod reads;
 mod receipt;
 mod requests;
@@ -15,7 +16,7 @@ use std::cell::Cell;
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use daybook_catalog::{Catalog, SearchPath, Table, spaces};
-use daybook_evidence::read_log::{ReadLogNames, ReadLogRows, keys_before};
+use daybook_evidence::read_log::ReadLogNames;
 use daybook_format::{Position, Space};
 use daybook_pgcatalog::{Dump, FIRST_ID, Listing, PgCatalog, Server};
 use daybook_projection::ReadAt;
@@ -302,10 +303,6 @@ impl SessionHost<'_> {
         }
         Ok(())
     }
-
-    fn check_may_read_reads(&self, today: &Catalog) -> Result<()> {
-        ReadLogNames::check_privilege(today, self.job.role())
-    }
 }
 
 impl Server for SessionHost<'_> {
@@ -356,17 +353,7 @@ impl Host for SessionHost<'_> {
             return self.listing().rows(id, args, bounds, emit);
         }
         if ReadLogNames::has(id) {
-            self.check_may_read_reads(self.today)?;
-            let (catalogs, check) = (&self.job.shared().catalogs, &|| interrupt::advance(1));
-            // Later reads, its own among them, come after the transaction. So do their batches.
-            self.view.depend_on(keys_before(self.job.now.into()));
-            let snapshot = &self.snapshot_of_records()?;
-            let (set, role) = (&self.job.settings.search_path, self.job.role());
-            let path =
-                &self.job.path(&*catalogs.definitions_under(snapshot, set, role)?, self.today);
-            let entries = &|positions: &[Position]| self.entries(positions);
-            let rows = ReadLogRows { snapshot, catalogs, path, entries, check };
-            return rows.rows(self.view.edition()?, id, args, bounds, emit);
+            return self.records(id, args, bounds, emit);
         }
         if SystemNames::has(id) {
             return self.rows_in(&self.job.settings.zone, id, args, bounds, emit);

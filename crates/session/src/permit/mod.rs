@@ -198,7 +198,14 @@ impl Permit {
         let is_asked_apart = bound.host_calls.iter().any(|call| call.name == "pg_has_role");
         grounds.retain(|it| !is_denial(it) || is_asked_apart || !self.needs.only_widens());
         grounds.extend(grounds_of(bound, standing.map(|it| &*it.allowed_by)));
-        grounds.extend(self.needs.shows_records.then_some(Ground::Log(spaces::READ_LOG)));
+        if self.needs.shows_records {
+            // Under row security it was shown no statements.
+            let is_guarded =
+                |it: &Standing| it.allowed_by.check_never_guarded(self.role(), "").is_err();
+            let ground =
+                if standing.is_some_and(is_guarded) { Ground::Select } else { Ground::Log };
+            grounds.insert(ground(spaces::READ_LOG));
+        }
         let was_superuser = standing.is_some_and(|it| it.allowed_by.is_superuser(self.caller.role));
         grounds.extend((self.needs.shows_sessions && was_superuser).then_some(Ground::Superuser));
         views.extend(bound.views.iter().chain(&bound.guards.views).cloned());

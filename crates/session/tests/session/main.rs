@@ -27,6 +27,7 @@ mod past;
 mod pins;
 mod pipelining;
 mod policies;
+mod privacy_officer;
 mod reach;
 mod read_log;
 mod readers;
@@ -100,6 +101,18 @@ fn lines(outcome: &Outcome) -> Vec<String> {
             table.text_rows().map(|row| format!("| {}", line(row)).trim_end().into()).collect()
         }
         None => outcome.tag.iter().map(ToString::to_string).collect(),
+    }
+}
+
+async fn does(session: &mut Session, script: &[&str]) {
+    for sql in script {
+        session.query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
+}
+
+async fn is_denied(session: &mut Session, script: &[&str]) {
+    for sql in script {
+        assert_eq!(say(session, sql).await, ["error 42501"], "{sql}");
     }
 }
 
