@@ -7,7 +7,7 @@ use daybook_format::{Space, Timestamp};
 use daybook_value::{SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClusterKey, DefaultGrants, Grants, Relation, Verifier, View, spaces};
+use crate::{Catalog, ClusterKey, DefaultGrants, Duty, Grants, Relation, Verifier, View, spaces};
 
 /// Names a role for good: a new role with an old name gets none of its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +41,17 @@ pub struct Role {
     /// `BYPASSRLS`. Members do not inherit it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub bypasses_policies: bool,
+    /// `CREATEROLE`. Members do not inherit it. It needs cluster version 8, as do the next three.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub creates_roles: bool,
+    /// The role that made it, unless that was a superuser.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_by: Option<RoleId>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub duties: BTreeSet<Duty>,
+    /// The groups on which it has `ADMIN OPTION`. Invariant: each is in `member_of`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub administers: BTreeSet<RoleId>,
     /// From [`ClusterKey::seal`]. A role without one cannot log in. In a catalog it may be
     /// out of date: see [`Role::with_current_password`].
     pub sealed_verifier: Option<String>,
@@ -71,6 +82,10 @@ impl Role {
             connection_limit: None,
             superuser: false,
             bypasses_policies: false,
+            creates_roles: false,
+            created_by: None,
+            duties: BTreeSet::new(),
+            administers: BTreeSet::new(),
             sealed_verifier: None,
             member_of: BTreeSet::new(),
             inherits_nothing: false,
@@ -270,7 +285,9 @@ impl Catalog {
             pg_signal_backend pg_stat_scan_tables pg_write_all_data pg_write_server_files";
         let Some(group) = self.role_named(group) else {
             if PREDEFINED.split(' ').any(|it| it == group) {
-                return Ok(false);
+                let is_plain = !kinds.to_ascii_lowercase().contains(" option");
+                let monitors = || self.has_duty(role, Duty::Monitor);
+                return Ok(group == Duty::Monitor.name() && is_plain && monitors());
             }
             let message = format!("role \"{group}\" does not exist");
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
@@ -279,7 +296,7 @@ impl Catalog {
             match &*kind.trim().to_ascii_lowercase() {
                 "member" | "set" => Ok(has || self.is_member(role, group.id)),
                 "usage" => Ok(has || self.inherits(role, group.id)),
-                other if other.ends_with(" option") => Ok(has),
+                other if other.ends_with(" option") => Ok(has || self.administers(role, group.id)),
                 _ => Err(SqlError::invalid_parameter(format!(
                     "unrecognized privilege type: \"{kind}\""
                 ))),
@@ -292,8 +309,14 @@ impl Catalog {
         let is_lost = |group| {
             !self.is_member(role, group)
                 || then.inherits(role, group) && !self.inherits(role, group)
+                || then.administers(role, group) && !self.administers(role, group)
         };
-        let has_lost = |was: &Role| was.superuser || then.any_group(was, |_| true, is_lost);
+        let monitors = |it: &Self| it.has_duty(role, Duty::Monitor);
+        let has_lost = |was: &Role| {
+            was.superuser
+                || monitors(then) && !monitors(self)
+                || then.any_group(was, |_| true, is_lost)
+        };
         self.is_superuser(role) || !then.role(role).is_some_and(has_lost)
     }
 

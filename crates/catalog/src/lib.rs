@@ -15,6 +15,7 @@ mod columns;
 mod decision;
 mod defaults;
 mod directory;
+mod duties;
 mod edits;
 mod formula;
 mod genesis;
@@ -43,6 +44,7 @@ pub use catalog::{Catalog, Relation};
 pub use columns::Grants;
 pub use decision::{Denial, Route};
 pub use defaults::{DefaultGrants, NewObjects};
+pub use duties::Duty;
 pub use formula::{Computed, Formula, IndexPart};
 pub use genesis::{genesis, genesis_after, is_key_of_genesis, is_password_of_genesis};
 pub use lineage::{

@@ -254,15 +254,32 @@ impl<'a> Listing<'a> {
             || self.today.inherits(self.role, other)
     }
 
-    /// The roles that it acts as, the administrator, and [`Listing::roles_at_hand`].
+    pub(crate) fn manages_roles(self) -> bool {
+        self.today.creates_roles(self.role)
+    }
+
+    /// Whether it may know all the members of `group`.
+    pub(crate) fn oversees(self, group: RoleId) -> bool {
+        self.manages_roles() || self.today.administers(self.role, group)
+    }
+
+    fn acts_as_or_oversees(self, other: &Role) -> bool {
+        self.acts_as(other.id)
+            || self.manages_roles()
+            || other.member_of.iter().any(|&group| self.oversees(group))
+    }
+
+    /// The roles that it acts as or oversees, the administrator, and [`Listing::roles_at_hand`].
     pub(crate) fn roles(self) -> impl Iterator<Item = &'a Role> {
         let known: BTreeSet<_> = self.roles_at_hand().chain([RoleId::ADMINISTRATOR]).collect();
-        self.catalog.roles().filter(move |role| known.contains(&role.id) || self.acts_as(role.id))
+        self.catalog
+            .roles()
+            .filter(move |role| known.contains(&role.id) || self.acts_as_or_oversees(role))
     }
 
     pub(crate) fn role(self, oid: Oid) -> Option<&'a Role> {
         let role = self.catalog.role(RoleId((oid - ROLE_OFFSET).try_into().ok()?))?;
-        let is_known = role.id == RoleId::ADMINISTRATOR || self.acts_as(role.id);
+        let is_known = role.id == RoleId::ADMINISTRATOR || self.acts_as_or_oversees(role);
         (is_known || self.roles_at_hand().any(|it| it == role.id)).then_some(role)
     }
 }

@@ -8,7 +8,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use daybook_catalog::{Catalog, spaces};
+use daybook_catalog::{Catalog, Duty, spaces};
 use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{DecodeError, Label, Position, Timestamp, key};
 use daybook_projection::{ReadAt, ReadError, Transaction};
@@ -18,6 +18,7 @@ use daybook_store::{Reader, Snapshot};
 use daybook_value::{Interval, Result, SqlError, SqlState, Type, Value, interrupt};
 use sqlparser::ast;
 
+use crate::errors::denied;
 use crate::period::{cutoff, expiry, is_paused, period, set_period};
 use crate::{
     Cause, Execution, FollowUp, Outcome, Writer, keys, limits, names, read_error, stranded,
@@ -64,7 +65,17 @@ impl Procedure {
     }
 
     pub fn execute(&self, catalog: &Catalog, run: &mut Execution<'_>) -> Result<Outcome> {
-        run.require_superuser(catalog, "change retention, the horizon or holds")?;
+        let require = |duty: Duty| match catalog.has_duty(run.role, duty) {
+            true => Ok(()),
+            false => Err(denied(format!("permission denied for procedure {}", duty.name()))),
+        };
+        match self.kind {
+            Kind::PlaceHold => require(Duty::PlaceHold)?,
+            Kind::ReleaseHold => require(Duty::ReleaseHold)?,
+            Kind::SetRetention | Kind::AdvanceHorizon => {
+                run.require_superuser(catalog, "change retention or the horizon")?;
+            }
+        }
         let args = self.args.iter().map(|arg| arg.eval(&[], &run.env()));
         let mut outcome = Outcome::of("CALL");
         match (self.kind, &args.collect::<Result<Vec<_>>>()?[..]) {

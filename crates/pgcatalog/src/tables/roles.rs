@@ -23,7 +23,7 @@ pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_auth_members",
         oid: 1261,
-        columns: "roleid oid, member oid, grantor oid = 10, admin_option bool = f",
+        columns: "roleid oid, member oid, grantor oid = 10, admin_option bool",
         rows: memberships,
     },
     Declaration {
@@ -77,6 +77,8 @@ pub(super) const TABLES: &[Declaration] = &[
         columns: "relid oid, attnum int2, grantee name, privilege text",
         rows: column_grants,
     },
+    // Daybook's own: who has `pg_monitor`, or may place or release holds.
+    Declaration { name: "pg_duties", oid: 12061, columns: "rolname name, duty text", rows: duties },
     Declaration {
         name: "pg_default_acl",
         oid: 826,
@@ -96,7 +98,7 @@ fn role_row(listing: Listing, role: &Role) -> Row {
         &*role.name,
         role.superuser,
         !role.inherits_nothing,
-        role.superuser,
+        role.superuser || role.creates_roles,
         role.login,
         role.connection_limit.map_or(-1, i64::from),
         role.valid_until,
@@ -107,11 +109,20 @@ fn role_row(listing: Listing, role: &Role) -> Row {
 }
 
 fn memberships(listing: Listing<'_>) -> Rows<'_> {
-    let members = listing.catalog.roles().filter(move |role| listing.acts_as(role.id));
-    rows(members.flat_map(move |member| {
-        let groups = member.member_of.iter().filter(move |&&group| listing.acts_as(group));
-        groups.map(|&group| row![role_oid(group), role_oid(member.id)])
+    rows(listing.catalog.roles().flat_map(move |member| {
+        let is_known = move |&&group: &&RoleId| {
+            listing.oversees(group) || listing.acts_as(member.id) && listing.acts_as(group)
+        };
+        let row =
+            |group| row![role_oid(group), role_oid(member.id), member.administers.contains(&group)];
+        member.member_of.iter().filter(is_known).copied().map(row)
     }))
+}
+
+fn duties(listing: Listing<'_>) -> Rows<'_> {
+    let is_known = move |role: &&Role| listing.manages_roles() || listing.acts_as(role.id);
+    let all = listing.catalog.roles().filter(is_known);
+    rows(all.flat_map(|role| role.duties.iter().map(|duty| row![&*role.name, duty.name()])))
 }
 
 /// pg_dump reads these before any relation.

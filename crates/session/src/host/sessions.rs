@@ -1,5 +1,6 @@
 //! `pg_stat_activity`, and the functions that stop what it shows. They know only this projection.
 
+use daybook_catalog::Duty;
 use daybook_queue::{Progress, Resource, Wait};
 use daybook_value::{Result, SqlError, SqlState, Type, Value};
 
@@ -43,10 +44,11 @@ pub(super) const ACTIVITY: SessionTable = SessionTable {
     rows: |host, _, _, emit| {
         let rows = host.job.activity.get_or_init(|| {
             let callers = host.job.shared().callers.all();
+            let monitors = host.today.has_duty(host.job.role(), Duty::Monitor);
             callers
                 .iter()
-                .filter(|it| it.is_admitted() && governs(host, it))
-                .map(|it| row(it, host.today.is_superuser(host.job.role())).into())
+                .filter(|it| it.is_admitted() && (monitors || governs(host, it)))
+                .map(|it| row(host, it).into())
                 .collect()
         });
         for row in rows.iter() {
@@ -94,7 +96,8 @@ fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Valu
     Ok(true.into())
 }
 
-fn row(caller: &Caller, is_for_superuser: bool) -> [Value; 21] {
+fn row(host: &SessionHost<'_>, caller: &Caller) -> [Value; 21] {
+    let is_for_superuser = host.today.is_superuser(host.job.role());
     let activity = caller.activity.lock().clone();
     let state = match activity.idle_in {
         None => "active",
@@ -103,7 +106,10 @@ fn row(caller: &Caller, is_for_superuser: bool) -> [Value; 21] {
         Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
     };
     let query = match activity.statement.as_ref().map(|(statement, _)| &statement.0.action) {
-        Some(Action::Planned(source)) => syntax::without_secrets(&source.sql, usize::MAX),
+        Some(Action::Planned(source)) => match syntax::without_secrets(&source.sql, usize::MAX) {
+            sql if governs(host, caller) => sql,
+            sql => syntax::without_constants(&sql, MAX_QUERY_BYTES).into(),
+        },
         _ => "".into(),
     };
     let application = activity.settings.as_ref().and_then(|it| it.get("application_name").ok());

@@ -14,7 +14,7 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use daybook_catalog::{Catalog, RoleId, View, spaces};
+use daybook_catalog::{Catalog, Duty, RoleId, View, spaces};
 use daybook_format::Position;
 use daybook_lock::Mutex;
 use daybook_projection::ReadAt;
@@ -208,6 +208,11 @@ impl Permit {
         }
         let was_superuser = standing.is_some_and(|it| it.allowed_by.is_superuser(self.caller.role));
         grounds.extend((self.needs.shows_sessions && was_superuser).then_some(Ground::Superuser));
+        let monitored = |it: &Standing| it.allowed_by.has_duty(self.role(), Duty::Monitor);
+        if self.needs.shows_sessions && !was_superuser && standing.is_some_and(monitored) {
+            let (group, kinds) = (Duty::Monitor.name().into(), "usage".into());
+            grounds.insert(Ground::HasRole { group, kinds, answer: true });
+        }
         views.extend(bound.views.iter().chain(&bound.guards.views).cloned());
         Found { grounds, views }
     }

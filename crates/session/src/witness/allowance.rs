@@ -75,6 +75,7 @@ impl Caller {
             let takes_roles = |it: &Role| it.inherits_nothing && !it.member_of.is_empty();
             let is_granted =
                 today.role(self.role).is_some_and(|it| it.superuser || takes_roles(it))
+                    || today.inherits_from(self.role, Role::has_any_duty)
                     || may_use_any();
             *allowance = if is_granted { Allowance::Usual } else { Allowance::Ungranted };
             *rate = today.role(self.role).and_then(Role::read_rate);

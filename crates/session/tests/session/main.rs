@@ -7,6 +7,7 @@ mod copy;
 mod cursors;
 mod cut_short;
 mod definitions;
+mod duties;
 mod early_reads;
 mod events;
 mod gaps;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_catalog::{
-    Access, Catalog, Command, Condition, DefaultGrants, Grants, NewObjects, Policy, Privileges,
-    ReadLogMode, ReadRate, Role, RoleId, RowSecurity, spaces,
+    Access, Catalog, Command, Condition, DefaultGrants, Duty, Grants, NewObjects, Policy,
+    Privileges, ReadLogMode, ReadRate, Role, RoleId, RowSecurity, spaces,
 };
 use daybook_format::{Entry, Space, Timestamp, Write};
 use daybook_value::{Context, Type, text};
@@ -24,6 +24,29 @@ pub(super) fn role(entry: &Entry<'_>, sides: Sides<'_>, id: RoleId, out: &mut Ou
         for group in groups {
             let group = sides.role_name(group).unwrap_or_default();
             out.change(entry, kind, group, vec![member("member", name)])?;
+        }
+    }
+
+    let [old, new] = roles.map(|it| it.map(|it| it.administers.clone()).unwrap_or_default());
+    for (kind, groups) in [("revoke admin", &old - &new), ("grant admin", &new - &old)] {
+        for group in groups {
+            let group = sides.role_name(group).unwrap_or_default();
+            out.change(entry, kind, group, vec![member("member", name)])?;
+        }
+    }
+
+    let [old, new] = roles.map(|it| it.map(|it| it.duties.clone()).unwrap_or_default());
+    for (kinds, duties) in
+        [(["revoke", "revoke role"], &old - &new), (["grant", "grant role"], &new - &old)]
+    {
+        for duty in duties {
+            if duty == Duty::Monitor {
+                out.change(entry, kinds[1], duty.name(), vec![member("member", name)])?;
+            } else {
+                let privileges = member("privileges", vec!["EXECUTE"]);
+                let detail = vec![member("on", "procedure"), member("grantee", name), privileges];
+                out.change(entry, kinds[0], duty.name(), detail)?;
+            }
         }
     }
 
@@ -51,13 +74,17 @@ fn describe_role(role: &Role) -> Thing {
         connection_limit,
         superuser,
         bypasses_policies,
+        creates_roles,
         sealed_verifier,
         inherits_nothing,
         settings,
         id: _,
         name: _,
         lockouts: _,
+        created_by: _,
         // These have events of their own.
+        administers: _,
+        duties: _,
         member_of: _,
         defaults: _,
     } = role;
@@ -69,6 +96,7 @@ fn describe_role(role: &Role) -> Thing {
         .with("connection_limit", *connection_limit)
         .with("superuser", *superuser)
         .with("bypassrls", *bypasses_policies)
+        .with("createrole", *creates_roles)
         .with("noinherit", *inherits_nothing)
         .withholding("password", sealed_verifier.as_ref());
     settings.iter().fold(thing, |thing, (name, value)| match &**name {

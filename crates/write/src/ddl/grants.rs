@@ -62,6 +62,9 @@ impl Editor<'_, '_> {
                     .try_for_each(|name| self.schemas_called(direction, name).map(drop))?;
                 return self.grant_on_sequences(privileges, &[]);
             }
+            (_, Some(ast::GrantObjects::Procedures(all) | ast::GrantObjects::Routines(all))) => {
+                return self.change_on_procedures(direction, privileges, all, &grantees);
+            }
             _ => {}
         }
         for (relation, name) in self.objects(direction, objects)? {

@@ -16,6 +16,7 @@ mod defaults;
 mod dependents;
 mod domains;
 mod drop;
+mod duties;
 mod enums;
 mod fifth;
 mod formulas;
@@ -25,6 +26,7 @@ mod harmless;
 mod identities;
 mod indexes;
 mod lookup;
+mod memberships;
 mod past_entries;
 mod policies;
 mod retype;
@@ -118,7 +120,9 @@ pub(crate) fn execute(
 fn changes_paths(statement: &Statement, command: &str) -> bool {
     match statement {
         Statement::Grant(grant) => matches!(grant.objects, Some(ast::GrantObjects::Schemas(_))),
-        Statement::CreateRole(create) => !(create.role.is_empty() && create.user.is_empty()),
+        Statement::CreateRole(create) => {
+            !(create.role.is_empty() && create.user.is_empty() && create.admin.is_empty())
+        }
         _ => matches!(command, "GRANT ROLE" | "CREATE SCHEMA" | "DROP SCHEMA"),
     }
 }

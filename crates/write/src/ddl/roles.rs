@@ -1,4 +1,4 @@
-//! `CREATE`, `ALTER` and `DROP ROLE`, and membership.
+//! `CREATE`, `ALTER` and `DROP ROLE`.
 
 use daybook_catalog::{Catalog, Change, ReadRate, Role, RoleId, Verifier, is_portable_password};
 use daybook_format::{ClusterVersion, Timestamp};
@@ -7,6 +7,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
 use sqlparser::ast;
 
 use super::Editor;
+use super::memberships::Part;
 use crate::errors::{denied, refuse_if};
 use crate::limits::{self, MAX_PASSWORD_BYTES, MAX_ROLES};
 use crate::{keys, names};
@@ -39,12 +40,11 @@ impl Editor<'_, '_> {
         else {
             return Err(SqlError::unsupported("CREATE ROLE ... AUTHORIZATION"));
         };
-        self.require_superuser("create a role")?;
-        refuse_if(!admin.is_empty(), "the ADMIN option")?;
-        let [name] = written.as_slice() else {
+        self.require_createrole("create a role")?;
+        let [written] = written.as_slice() else {
             return Err(SqlError::syntax("CREATE ROLE takes one name"));
         };
-        let name = names::bare(name)?;
+        let name = names::bare(written)?;
         names::check_new(&name)?;
         if RESERVED.contains(&name.as_str()) || name.starts_with("pg_") {
             let message = format!("role name \"{name}\" is reserved");
@@ -71,14 +71,21 @@ impl Editor<'_, '_> {
             valid_until.clone().map(O::ValidUntil),
         ];
         let id = self.catalog.new_role_id();
-        let mut role = Role::new(id, name);
+        let created_by = (!self.is_superuser()).then_some(self.run.role);
+        let (own_name, plain) = (ast::Ident::with_quote('"', &name), Role::new(id, name));
+        let plain = Role { created_by, ..plain };
+        let mut role = plain.clone();
         options.iter().flatten().try_for_each(|option| self.set_option(&mut role, option))?;
+        self.check_managed_change(&plain, &role)?;
         self.catalog.put_role(role);
         for group in in_role.iter().chain(in_group) {
-            self.join(id, self.role(group)?.id)?;
+            self.join(id, group, Part::Membership)?;
         }
         for member in members.iter().chain(users) {
-            self.join(self.role(member)?.id, id)?;
+            self.join(self.role(member)?.id, &own_name, Part::Membership)?;
+        }
+        for member in admin {
+            self.join(self.role(member)?.id, &own_name, Part::AdminOption)?;
         }
         Ok(())
     }
@@ -97,13 +104,21 @@ impl Editor<'_, '_> {
             _ => return self.alter_settings(name, operation),
         };
         let stored = self.role(name)?.clone();
-        let mut role = stored.with_current_password(self.run.txn)?;
-        let only_password = options.iter().all(|o| matches!(o, ast::RoleOption::Password(_)));
+        let old = stored.with_current_password(self.run.txn)?;
+        let mut role = old.clone();
+        let is_password = |option: &_| matches!(option, ast::RoleOption::Password(_));
         // With the password of a role that it has taken, it could log in as another actor.
-        if !(only_password && [self.run.role, self.run.login] == [role.id; 2]) {
+        let is_own_password =
+            options.iter().all(is_password) && [self.run.role, self.run.login] == [role.id; 2];
+        let is_managed =
+            self.before.creates_roles(self.run.role) && !options.iter().any(is_password);
+        if !is_own_password && !is_managed {
             self.require_superuser("alter a role, except for its own password")?;
         }
         options.iter().try_for_each(|option| self.set_option(&mut role, option))?;
+        if is_managed {
+            self.check_managed_change(&old, &role)?;
+        }
         let is_whole = role.login && role.superuser && role.sealed_verifier.is_some();
         if role.id == RoleId::ADMINISTRATOR && !is_whole {
             return Err(denied("the administrator must keep LOGIN, SUPERUSER and a password"));
@@ -111,7 +126,7 @@ impl Editor<'_, '_> {
         if role.id == RoleId::ADMINISTRATOR && role.valid_until.is_some() {
             return Err(denied("the administrator's login cannot expire"));
         }
-        if options.iter().any(|option| matches!(option, ast::RoleOption::Password(_))) {
+        if options.iter().any(is_password) {
             let Change { key, value } = role.password_change();
             keys::set(self.run.txn, key, value)?;
         }
@@ -196,15 +211,21 @@ impl Editor<'_, '_> {
                     self.require_eighth_version("CONNECTION LIMIT")?;
                 }
             }
+            O::CreateRole(creates) => {
+                role.creates_roles = *creates;
+                if *creates {
+                    self.require_eighth_version("CREATEROLE")?;
+                }
+            }
             // Every role is like this already.
-            O::CreateDB(false) | O::CreateRole(false) | O::Replication(false) => {}
+            O::CreateDB(false) | O::Replication(false) => {}
             other => return Err(SqlError::unsupported(format_args!("the role option {other}"))),
         }
         Ok(())
     }
 
     pub(super) fn drop_role(&mut self, name: &ast::ObjectName, if_exists: bool) -> Result<()> {
-        self.require_superuser("drop a role")?;
+        self.require_createrole("drop a role")?;
         let name = names::bare(name)?;
         let Some(id) = self.catalog.role_named(&name).map(|role| role.id) else {
             return self.skip_if(if_exists, no_role(&name));
@@ -213,6 +234,7 @@ impl Editor<'_, '_> {
             let message = "the current user and the administrator cannot be dropped";
             return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
         }
+        self.check_managed_drop(id)?;
         let relation = self.catalog.relations().find(|it| self.catalog.owner(it.id()) == id);
         let schema = self.catalog.schemas().find(|it| self.catalog.owner(it.id) == id);
         let relation = relation.map(|it| it.qualified_name().to_string());
@@ -231,58 +253,6 @@ impl Editor<'_, '_> {
         forget(&mut self.catalog, id);
         self.retain_default_grants(|_, grantee| grantee != id);
         keys::set(self.run.txn, id.password_key(), None)?;
-        Ok(())
-    }
-
-    pub(super) fn grant_role(&mut self, grant: &ast::GrantRole) -> Result<()> {
-        let ast::GrantRole { roles, grantees, options, granted_by } = grant;
-        refuse_if(!options.is_empty() || granted_by.is_some(), "an option on a membership")?;
-        for (member, group) in self.memberships(roles, grantees)? {
-            self.join(member, group)?;
-        }
-        Ok(())
-    }
-
-    pub(super) fn revoke_role(&mut self, revoke: &ast::RevokeRole) -> Result<()> {
-        // Only superusers grant memberships, so CASCADE has nothing to follow.
-        let ast::RevokeRole { option_for, roles, grantees, granted_by, cascade: _ } = revoke;
-        refuse_if(option_for.is_some() || granted_by.is_some(), "an option on a membership")?;
-        for (member, group) in self.memberships(roles, grantees)? {
-            edit(&mut self.catalog, member, |member| member.member_of.remove(&group));
-        }
-        Ok(())
-    }
-
-    /// Every pair of member and group that a statement names.
-    fn memberships(
-        &self,
-        groups: &[ast::Ident],
-        members: &[ast::Grantee],
-    ) -> Result<Vec<(RoleId, RoleId)>> {
-        self.require_superuser("grant or revoke a membership")?;
-        let mut pairs = Vec::new();
-        for member in members {
-            let member = self.grantee(member)?;
-            if member == RoleId::PUBLIC {
-                return Err(no_role("public"));
-            }
-            for group in groups {
-                pairs.push((member, self.role(group)?.id));
-            }
-        }
-        Ok(pairs)
-    }
-
-    fn join(&mut self, member: RoleId, group: RoleId) -> Result<()> {
-        if self.catalog.is_member(group, member) {
-            let message = "a role cannot be a member of itself, directly or through others";
-            return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
-        }
-        edit(&mut self.catalog, member, |member| member.member_of.insert(group));
-        // A restrictive policy may now apply to it.
-        if self.before.role(member).is_some() && self.catalog.has_row_security() {
-            self.follow_up().everywhere = true;
-        }
         Ok(())
     }
 
@@ -339,11 +309,11 @@ fn connection_limit(written: &ast::Expr) -> Result<Option<u32>> {
     }
 }
 
-fn no_role(name: &str) -> SqlError {
+pub(super) fn no_role(name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"))
 }
 
-fn edit(catalog: &mut Catalog, id: RoleId, change: impl FnOnce(&mut Role) -> bool) {
+pub(super) fn edit(catalog: &mut Catalog, id: RoleId, change: impl FnOnce(&mut Role) -> bool) {
     if let Some(mut role) = catalog.role(id).cloned()
         && change(&mut role)
     {
@@ -357,7 +327,7 @@ fn forget(catalog: &mut Catalog, id: RoleId) {
     catalog.remove_role(id);
     let members = catalog.roles().filter(|role| role.member_of.contains(&id));
     for member in members.map(|role| role.id).collect::<Vec<_>>() {
-        edit(catalog, member, |member| member.member_of.remove(&id));
+        edit(catalog, member, |it| it.member_of.remove(&id) | it.administers.remove(&id));
     }
     let granting = catalog.accesses().filter(|(_, access)| !access.given_to(id).is_empty());
     for relation in granting.map(|(relation, _)| relation).collect::<Vec<_>>() {

@@ -61,7 +61,7 @@ impl Editor<'_, '_> {
         Err(SqlError::limit(message).with_hint("Drop some tables or views. A dropped table's policies count until the horizon has passed its drop."))
     }
 
-    fn is_superuser(&self) -> bool {
+    pub(super) fn is_superuser(&self) -> bool {
         self.before.is_superuser(self.run.role)
     }
 }

@@ -291,6 +291,10 @@ async fn what_an_older_build_would_misread_is_not_stored_before_cluster_version_
         "CREATE VIEW w AS SELECT kind FROM daybook.events(0, '')",
         "CREATE ROLE brief VALID UNTIL '2030-01-01'",
         "CREATE ROLE few CONNECTION LIMIT 5",
+        "ALTER ROLE usual CREATEROLE",
+        "CREATE ROLE team ADMIN usual",
+        "GRANT pg_monitor TO usual",
+        "GRANT EXECUTE ON PROCEDURE daybook.place_hold TO usual",
     ];
     run(&mut admin, "CREATE ROLE usual VALID UNTIL 'infinity' CONNECTION LIMIT -1").await;
     for sql in stored {
