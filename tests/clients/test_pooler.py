@@ -49,6 +49,12 @@ CERTIFICATE = """openssl req -x509 -newkey rsa:2048 -noenc -keyout own.key -out 
 
 @pytest.fixture(scope="module")
 def pooled(url: str) -> Iterator[str]:
+    with pooler(url) as pooled:
+        yield pooled
+
+
+@contextmanager
+def pooler(url: str) -> Iterator[str]:
     given = {name: str(value) for name, value in conninfo_to_dict(url).items()}
     host, port = (given[name].split(",")[0] for name in ("host", "port"))
     # PgBouncer refuses to run as root.

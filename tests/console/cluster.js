@@ -58,6 +58,7 @@ export async function startCluster() {
   return {
     url,
     folder,
+    config: resolve(folder, passwordFile, "../../../cluster.toml"),
     adminPassword: readFileSync(resolve(folder, passwordFile), "utf8").trim(),
     run,
     /** @param {string} name */

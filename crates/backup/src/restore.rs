@@ -141,6 +141,11 @@ impl Restore {
         self.old.clients.is_some()
     }
 
+    /// Whether they took an identity provider's tokens, which the new ones do not.
+    pub fn had_identity_provider(&self) -> bool {
+        self.old.oidc.is_some()
+    }
+
     pub fn old_settings(&self) -> Settings {
         self.old.settings.clone()
     }

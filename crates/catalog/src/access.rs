@@ -7,7 +7,9 @@ use daybook_format::{Space, Timestamp};
 use daybook_value::{SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, ClusterKey, DefaultGrants, Duty, Grants, Relation, Verifier, View, spaces};
+use crate::{
+    Catalog, ClusterKey, DefaultGrants, Duty, Grants, LoginMethod, Relation, Verifier, View, spaces,
+};
 
 /// Names a role for good: a new role with an old name gets none of its grants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,7 +30,8 @@ pub struct Role {
     /// Never changes, because entries name their actor by it.
     pub name: String,
     pub login: bool,
-    /// How many times it has lost `LOGIN`. Each time ends its sessions and passes for good.
+    /// How many times it has lost `LOGIN` or changed its login method. Each time ends its sessions
+    /// and passes for good.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub lockouts: u64,
     /// `VALID UNTIL`: from then on it cannot log in. It needs cluster version 8, as does the next.
@@ -52,7 +55,7 @@ pub struct Role {
     /// The groups on which it has `ADMIN OPTION`. Invariant: each is in `member_of`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub administers: BTreeSet<RoleId>,
-    /// From [`ClusterKey::seal`]. A role without one cannot log in. In a catalog it may be
+    /// From [`ClusterKey::seal`]. A role without one has no password. In a catalog it may be
     /// out of date: see [`Role::with_current_password`].
     pub sealed_verifier: Option<String>,
     /// The roles that it may act as. Invariant: there is no cycle.
@@ -103,9 +106,10 @@ impl Role {
         ReadRate::parse(self.settings.get(ReadRate::SETTING)?).ok()?
     }
 
-    /// What to check a login against, or `None` if the role cannot log in.
+    /// What to check a login against, or `None` if the role cannot log in by password.
     pub fn verifier(&self, key: &ClusterKey) -> Option<Verifier> {
-        key.open(&self.name, self.sealed_verifier.as_deref().filter(|_| self.login)?)
+        let uses_password = self.login && self.login_method() == LoginMethod::Scram;
+        key.open(&self.name, self.sealed_verifier.as_deref().filter(|_| uses_password)?)
     }
 }
 

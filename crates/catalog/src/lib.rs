@@ -20,6 +20,7 @@ mod edits;
 mod formula;
 mod genesis;
 mod lineage;
+mod login_method;
 mod names;
 mod password;
 mod path;
@@ -51,6 +52,7 @@ pub use lineage::{
     Definitions, Lineage, all_definitions, bearers, defined_by, existed_before, meant_since,
     namesakes, tables_since,
 };
+pub use login_method::LoginMethod;
 pub use names::{QualifiedName, name_in_text, split_name};
 pub use path::SearchPath;
 pub use policy::{Command, Condition, Guard, Policy, RowSecurity};

@@ -96,6 +96,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              own certificates until you add it"
         );
     }
+    if restore.had_identity_provider() && !args.new_keys {
+        remark!(
+            "warning: the new cluster.toml has no [oidc], so no token logs in until you add it"
+        );
+    }
     let (goal, is_local) = (restore.position(), args.log.is_empty());
     let mut settings = restore.old_settings();
     settings.database_name = args.local.database.clone().or(settings.database_name);

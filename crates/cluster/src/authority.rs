@@ -103,6 +103,7 @@ impl Authority {
             former_checkpoint_keys,
             operator_key: operator.public_key(),
             clients: None,
+            oidc: None,
             settings: Settings::default(),
             roster,
         })

@@ -1,6 +1,7 @@
-//! A certificate from the company's own authority, which projections show to clients.
+//! Certificates from the company's own authorities: the one that projections show to clients, and
+//! those that clients show.
 //!
-//! It plays no part between nodes, so its authority cannot make a member.
+//! They play no part between nodes, so those authorities cannot make a member.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -8,9 +9,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use daybook_identity::{Authority, AuthorityError};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
 
 use crate::{Clients, ClusterError, Home, tls};
 
@@ -29,9 +31,15 @@ pub struct CompanyCertificate {
 
 impl CompanyCertificate {
     /// Refuses a key that is not the certificate's. It does not judge the dates.
-    pub fn load(home: &Home, files: &Clients) -> Result<Self, ClusterError> {
-        let [chain_path, key_path] =
-            [&files.ssl_cert_file, &files.ssl_key_file].map(|it| home.folder().join(it));
+    pub fn load(home: &Home, files: &Clients) -> Result<Option<Self>, ClusterError> {
+        let [chain_path, key_path] = match (&files.ssl_cert_file, &files.ssl_key_file) {
+            (Some(chain), Some(key)) => [chain, key].map(|it| home.folder().join(it)),
+            (None, None) => return Ok(None),
+            _ => {
+                let why = "[clients] must have both ssl_cert_file and ssl_key_file, or neither";
+                return Err(ClusterError::invalid(home.config_path(), why));
+            }
+        };
         let bad_chain = |why: &dyn ToString| ClusterError::invalid(&chain_path, why.to_string());
         let text = read(&chain_path, false)?;
         let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&text).collect();
@@ -60,12 +68,50 @@ impl CompanyCertificate {
             rustls::Error::InvalidCertificate(why) => bad_chain(&why),
             _ => ClusterError::invalid(&key_path, OTHER_KIND),
         })?;
-        Ok(Self { chain, key, begins, expires, web: web.into() })
+        Ok(Some(Self { chain, key, begins, expires, web: web.into() }))
     }
 
     pub fn is_current(&self) -> bool {
         (self.begins..self.expires).contains(&SystemTime::now())
     }
+}
+
+/// What `ssl_ca_file` and `ssl_crl_file` hold.
+pub struct ClientAuthority {
+    roots: Vec<CertificateDer<'static>>,
+    lists: Option<Vec<CertificateRevocationListDer<'static>>>,
+    pub judge: Arc<Authority>,
+}
+
+impl ClientAuthority {
+    pub fn load(home: &Home, files: &Clients) -> Result<Option<Self>, ClusterError> {
+        let [roots_path, lists_path] = [&files.ssl_ca_file, &files.ssl_crl_file]
+            .map(|it| it.as_ref().map(|it| home.folder().join(it)));
+        let Some(roots_path) = roots_path else {
+            let why = "[clients] has ssl_crl_file, but no ssl_ca_file";
+            return lists_path
+                .map_or(Ok(None), |_| Err(ClusterError::invalid(home.config_path(), why)));
+        };
+        let (roots, lists) = (all_in(&roots_path)?, lists_path.as_deref().map(all_in).transpose()?);
+        let own = CertificateDer::from_pem_slice(&read(&home.ca_path(), false)?)
+            .map_err(|why| ClusterError::invalid(&home.ca_path(), why))?;
+        let judge = Authority::new(&roots, lists.as_deref(), &own).map_err(|why| {
+            let path = lists_path.as_ref().filter(|_| why == AuthorityError::Lists);
+            ClusterError::invalid(path.unwrap_or(&roots_path), why)
+        })?;
+        Ok(Some(Self { roots, lists, judge: judge.into() }))
+    }
+}
+
+impl PartialEq for ClientAuthority {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.roots, &self.lists) == (&other.roots, &other.lists)
+    }
+}
+
+fn all_in<T: PemObject>(path: &Path) -> Result<Vec<T>, ClusterError> {
+    let all: Result<_, _> = T::pem_slice_iter(&read(path, false)?).collect();
+    all.map_err(|why| ClusterError::invalid(path, why))
 }
 
 fn may_serve(certificate: &CertificateDer<'_>) -> bool {

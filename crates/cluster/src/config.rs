@@ -36,16 +36,22 @@ pub struct Config {
     pub settings: Settings,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clients: Option<Clients>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oidc: Option<daybook_identity::Oidc>,
     pub roster: Roster,
 }
 
-/// The certificate that a projection shows to SQL clients and browsers, in place of its own.
+/// The certificates between a projection and its clients.
 /// Relative paths start at the folder of `cluster.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Clients {
-    pub ssl_cert_file: PathBuf,
-    pub ssl_key_file: PathBuf,
+    /// What it shows to SQL clients and browsers, in place of its own certificate.
+    pub ssl_cert_file: Option<PathBuf>,
+    pub ssl_key_file: Option<PathBuf>,
+    /// The authorities that issue clients' certificates, and their revocation lists.
+    pub ssl_ca_file: Option<PathBuf>,
+    pub ssl_crl_file: Option<PathBuf>,
 }
 
 /// What an operator may tune.

@@ -26,7 +26,7 @@ mod tls;
 
 pub use address::Address;
 pub use authority::{Ancestor, Authority, CERTIFICATE_DAYS, NewKeys};
-pub use company::CompanyCertificate;
+pub use company::{ClientAuthority, CompanyCertificate};
 pub use config::{Clients, Config, Layout, MAX_LOGS, MAX_PROJECTIONS, Settings};
 pub use database::DatabaseName;
 pub use error::ClusterError;

@@ -92,11 +92,63 @@ async function post(name, body, signal) {
  * @param {string} password
  */
 export async function logIn(role, password) {
-  /** @type {{token: string}} */
-  const { token } = await (await post("login", { role, password })).json();
+  await keepLogin(role, await post("login", { role, password }));
+  dispatchEvent(new CustomEvent(LOGIN_CHANGED));
+}
+
+/**
+ * @param {string} role
+ * @param {Response} response
+ */
+async function keepLogin(role, response) {
+  /** @type {{token: string, person: string | null}} */
+  const { token, person } = await response.json();
   sessionStorage.setItem("token", token);
   sessionStorage.setItem("role", role);
-  dispatchEvent(new CustomEvent(LOGIN_CHANGED));
+  sessionStorage.setItem("person", person ?? "");
+}
+
+/** Whom the identity provider has named, or "" after a login by password. */
+export function currentPerson() {
+  return sessionStorage.getItem("person") ?? "";
+}
+
+/** @returns {Promise<boolean>} */
+export async function offersSignOn() {
+  return (await post("sign-on/offered", null)).json();
+}
+
+/**
+ * Sends the tab to the identity provider. The page that it was opened at stays here meanwhile.
+ * @param {string} role
+ */
+export async function beginSignOn(role) {
+  const back = location.origin + location.pathname;
+  const { url, state, secret } = await (await post("sign-on/begin", back)).json();
+  const away = { role, back, state, secret, address: location.href };
+  sessionStorage.setItem("sign-on", JSON.stringify(away));
+  location.assign(url);
+}
+
+/** Logs in, if the tab has just come back from the identity provider. */
+export async function finishSignOn() {
+  const answer = new URLSearchParams(location.search);
+  if (!answer.has("state")) {
+    return;
+  }
+  const { role, back, state, secret, address } = JSON.parse(
+    sessionStorage.getItem("sign-on") ?? "{}",
+  );
+  sessionStorage.removeItem("sign-on");
+  history.replaceState(null, "", address ?? location.pathname);
+  if (answer.get("state") !== state) {
+    throw new Error("This tab did not begin that sign-on. Sign on again.");
+  }
+  const code = answer.get("code");
+  if (code === null) {
+    throw new Error(`The identity provider refused the sign-on (${answer.get("error")}).`);
+  }
+  await keepLogin(role, await post("sign-on/finish", { role, back, code, secret }));
 }
 
 export function logOut() {

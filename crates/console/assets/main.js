@@ -30,6 +30,18 @@ function showLogin(reason) {
     trouble.replaceChildren();
     api.logIn(role.value, password.value).catch((error) => trouble.replaceChildren(problem(error)));
   };
+  const signOn = () => {
+    if (role.reportValidity()) {
+      api.beginSignOn(role.value).catch((error) => trouble.replaceChildren(problem(error)));
+    }
+  };
+  const logIn = el("button", { className: "primary" }, "Log in");
+  const other = el("button", { type: "button", onclick: signOn }, "Use single sign-on");
+  // If the projection does not answer, an attempt to log in will say so.
+  api.offersSignOn().then(
+    (isOffered) => isOffered && logIn.after(other),
+    () => {},
+  );
   document.body.replaceChildren(
     form(
       "card login",
@@ -37,7 +49,7 @@ function showLogin(reason) {
       brand(),
       field("Role", role),
       field("Password", password),
-      el("button", { className: "primary" }, "Log in"),
+      logIn,
       trouble,
       el("p", { className: "note" }, "Logins and reads are recorded."),
     ),
@@ -55,12 +67,13 @@ function banner(role, current) {
       ariaCurrent: page === current ? "page" : null,
     }),
   );
+  const who = api.currentPerson() ? `${api.currentPerson()} as ${role}` : role;
   return el(
     "header",
     {},
     brand(),
     el("nav", {}, ...tabs),
-    el("span", { className: "note" }, `${role} at ${location.host}`),
+    el("span", { className: "note" }, `${who} at ${location.host}`),
     el("button", { onclick: api.logOut }, "Log out"),
   );
 }
@@ -110,4 +123,7 @@ async function show(event) {
 addEventListener("popstate", show);
 addEventListener(MOVED, show);
 addEventListener(api.LOGIN_CHANGED, show);
-show();
+api.finishSignOn().then(
+  () => show(),
+  (error) => show(new CustomEvent(api.LOGIN_CHANGED, { detail: error.message })),
+);

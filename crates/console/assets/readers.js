@@ -153,7 +153,10 @@ async function reads(view, source) {
       ),
       el("time", {}, time?.replace("+00", " UTC")),
       statement === null
-        ? box("note", "No statement is shown. None was recorded, or your role is under row security.")
+        ? box(
+            "note",
+            "No statement is shown. None was recorded, or your role is under row security.",
+          )
         : el("code", {}, value(statement)),
       values.length > 0 && box("note", `With ${parameter.join(", ")}`),
     );

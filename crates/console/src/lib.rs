@@ -14,6 +14,7 @@ mod pages;
 mod places;
 mod receipts;
 mod refusals;
+mod sign_on;
 mod tables;
 mod timeline;
 mod timeline_csv;
@@ -26,6 +27,7 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
 use axum::routing::post;
+use daybook_identity::Provider;
 use daybook_session::Engine;
 
 use self::logins::Logins;
@@ -42,6 +44,9 @@ pub struct Encrypted {
 pub trait Surroundings: Send + Sync + 'static {
     /// Where visitors reach this projection, as `host:port`.
     fn address(&self) -> String;
+
+    /// The one whose tokens it takes now, if any.
+    fn provider(&self) -> Option<Arc<Provider>>;
 
     /// What `daybook status --json` would print.
     fn health(&self) -> impl Future<Output = serde_json::Value> + Send;
@@ -70,12 +75,15 @@ pub fn routes<S: Surroundings>(engine: Engine, surroundings: S) -> Router {
         .route("/api/timeline", post(timeline::timeline))
         .route("/api/timeline-csv", post(timeline_csv::csv))
         .route_layer(from_fn_with_state(Arc::clone(&console), refusals::layer));
+    let for_strangers = Router::new()
+        .route("/api/login", post(logins::log_in))
+        .route("/api/sign-on/offered", post(sign_on::is_offered))
+        .route("/api/sign-on/begin", post(sign_on::begin))
+        .route("/api/sign-on/finish", post(sign_on::finish))
+        .layer(DefaultBodyLimit::max(logins::MAX_BODY_BYTES));
     pages::routes()
         .merge(composed)
-        .route(
-            "/api/login",
-            post(logins::log_in).layer(DefaultBodyLimit::max(logins::MAX_BODY_BYTES)),
-        )
+        .merge(for_strangers)
         .route("/api/logout", post(logins::log_out))
         .route("/api/query", post(answers::query))
         .route("/api/csv", post(answers::csv))

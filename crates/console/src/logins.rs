@@ -21,9 +21,10 @@ use sha2::{Digest, Sha256};
 use crate::error::{Answer, Refusal};
 use crate::{Console, Encrypted, Places, Surroundings};
 
-const LIFETIME: Duration = Duration::from_secs(12 * 3600);
+pub const LIFETIME: Duration = Duration::from_secs(12 * 3600);
 const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
-/// Past this, a new login ends the role's least recently used one.
+/// Past this, a new login ends the role's least recently used one. Each person who has signed on
+/// to a role has as many.
 const MAX_LOGINS_PER_ROLE: usize = 100;
 /// Attempts that are waiting to be judged.
 const MAX_ATTEMPTS: usize = 256;
@@ -59,7 +60,8 @@ impl Logins {
     fn admit(&self, role: String, pass: Pass) -> String {
         let mut visits = self.visits.lock();
         visits.retain(|_, visit| visit.last_used.elapsed() < IDLE_LIMIT);
-        let own = || visits.iter().filter(|(_, visit)| visit.role == role);
+        let own =
+            || visits.iter().filter(|(_, it)| it.role == role && it.pass.person() == pass.person());
         if own().count() >= MAX_LOGINS_PER_ROLE
             && let Some((&oldest, _)) = own().min_by_key(|(_, visit)| visit.last_used)
         {
@@ -116,14 +118,25 @@ pub async fn log_in<S: Surroundings>(
     Extension(from): Extension<Encrypted>,
     Json(credentials): Json<Credentials>,
 ) -> Answer<Json<Value>> {
+    let (engine, role) = (console.engine.clone(), credentials.role.clone());
+    attempt(console, from, role, async move { judge(&engine, credentials, from).await }).await
+}
+
+/// Runs `judging` if there is a place for it, and gives the browser a token for its pass.
+pub async fn attempt<S: Surroundings>(
+    console: Arc<Console<S>>,
+    from: Encrypted,
+    role: String,
+    judging: impl Future<Output = Result<Pass>> + Send + 'static,
+) -> Answer<Json<Value>> {
     // A task of its own, so that hanging up does not free its place before it has been judged.
     let attempt = tokio::spawn(async move {
         let _place = console.logins.attempts.take(from.peer.ip()).ok_or_else(|| {
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, "too many logins at once; try again")
         })?;
-        let role = credentials.role.clone();
-        let pass = judge(&console.engine, credentials, from).await?;
-        Ok(Json(json!({ "token": console.logins.admit(role, pass) })))
+        let pass = judging.await?;
+        let person = pass.person().map(str::to_owned);
+        Ok(Json(json!({ "token": console.logins.admit(role, pass), "person": person })))
     });
     attempt.await.map_err(|error| SqlError::internal(error.to_string()))?
 }

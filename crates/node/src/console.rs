@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use daybook_cluster::Peer;
 use daybook_console::Surroundings;
+use daybook_identity::Provider;
 use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::advice::{advise, all_clear, start_command};
+use crate::node::Role;
 use crate::{Node, Survey, cosign, sites};
 
 /// Beyond the time that the query itself may take.
@@ -20,6 +22,13 @@ pub(crate) struct Outlook(pub Arc<Node>);
 impl Surroundings for Outlook {
     fn address(&self) -> String {
         self.0.address.to_string()
+    }
+
+    fn provider(&self) -> Option<Arc<Provider>> {
+        match &self.0.role {
+            Role::Log(_) => None,
+            Role::Projection(handle) => handle.certificate.provider(),
+        }
     }
 
     async fn health(&self) -> Value {

@@ -25,6 +25,9 @@ pub enum NodeError {
     #[error("a certificate in ssl_cert_file has expired, or is not valid yet")]
     CertificateDates,
 
+    #[error("{0}")]
+    Provider(daybook_identity::ProviderError),
+
     #[error("another process is using {0}; stop it first")]
     InUse(PathBuf),
 

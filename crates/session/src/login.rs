@@ -1,10 +1,14 @@
-//! Opening a session. The password is proved by the caller, against a verifier from here.
+//! Opening a session. The caller proves the password, against a verifier from here, or judges
+//! the certificate or the token.
 
+mod proof;
+
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{Role, RoleId, Verifier};
+use daybook_catalog::{LoginMethod, Role, RoleId, Verifier};
 use daybook_format::Position;
 use daybook_projection::{ReadAt, State};
 use daybook_read_log::{Room, wall_clock};
@@ -13,6 +17,8 @@ use daybook_store::Snapshot;
 use daybook_value::{Result, SqlError, SqlState};
 use ring::hmac;
 
+pub(crate) use self::proof::Person;
+use self::proof::Proof;
 use crate::caller::Seat;
 use crate::engine::Shared;
 use crate::settings::ROLE;
@@ -23,11 +29,12 @@ use crate::{Engine, Pass, Session};
 /// as fresh as a read of the past needs.
 const FRESH_ROLES_WAIT: Duration = Duration::from_millis(500);
 
-/// A client that has named a role. Nothing about it tells whether the role exists.
+/// A client that has named a role. Nothing about it tells a role with a password from none at all.
 pub struct Login {
     seat: Seat,
     role: Option<Role>,
     verifier: Verifier,
+    proof: Option<Proof>,
 }
 
 impl Engine {
@@ -51,6 +58,7 @@ impl Engine {
             seat: self.seat(found.as_ref().map_or(RoleId::PUBLIC, |role| role.id), role, peer)?,
             verifier: found.as_ref().and_then(|role| role.verifier(&shared.key)).unwrap_or(decoy),
             role: found,
+            proof: None,
         })
     }
 
@@ -69,23 +77,29 @@ impl Login {
         &self.verifier
     }
 
-    fn valid_role(&mut self) -> Option<Role> {
-        self.role.take().filter(|role| !has_expired(&self.seat.0.engine.0, role))
+    pub fn method(&self) -> LoginMethod {
+        self.role.as_ref().map(Role::login_method).unwrap_or_default()
     }
 
-    /// The client has proved its password. `asked` are the settings that it wants to start with.
+    fn valid_role(&mut self) -> Option<Role> {
+        let is_proved = Proof::suits(self.proof.as_ref(), self.method());
+        self.role.take().filter(|role| is_proved && !has_expired(&self.seat.0.engine.0, role))
+    }
+
+    /// The client has proved who it is. `asked` are the settings that it wants to start with.
     pub fn accept(self, asked: &[(String, String)]) -> Result<Session> {
         self.accept_to("", asked)
     }
 
     fn accept_to(mut self, database: &str, asked: &[(String, String)]) -> Result<Session> {
         let Some(role) = self.valid_role() else { return Err(self.refuse()) };
-        let caller = Arc::clone(&self.seat.0);
-        caller.witness(Event::Login);
-        let named = check_database(&caller.engine.0, database, &role);
-        named
-            .and_then(|()| open(self.seat, &role, asked))
-            .inspect_err(|error| caller.witness_ending(error, ""))
+        let (caller, person) =
+            (Arc::clone(&self.seat.0), self.proof.as_ref().and_then(Proof::person));
+        let name = person.map_or("", |it| &it.name);
+        caller.witness(Event::Login { person: name });
+        check_database(&caller.engine.0, database, &role)
+            .and_then(|()| open(self.seat, &role, person, asked))
+            .inspect_err(|error| caller.witness_ending(error, name))
     }
 
     /// [`Login::accept`], once the login's record is safe. Even a refused setting confirms a password.
@@ -103,11 +117,11 @@ impl Login {
     /// As [`Login::accept`], for a client that will open a session for each request.
     pub async fn into_pass(mut self, lifetime: Duration) -> Result<Pass> {
         let Some(role) = self.valid_role() else { return Err(self.refuse()) };
-        let caller = &*self.seat.0;
-        caller.witness(Event::Login);
+        let (caller, person) = (&*self.seat.0, self.proof.as_ref().and_then(Proof::person));
+        caller.witness(Event::Login { person: person.map_or("", |it| &it.name) });
         caller.waits.renew(caller.engine.0.default_settings.wait_limit);
         caller.wait_for_records().await?;
-        Ok(Pass::new(&caller.engine.0, &role, caller.peer, lifetime))
+        Ok(Pass::new(&caller.engine.0, &role, (caller.peer, person.cloned()), lifetime))
     }
 
     /// Runs `proof` in its turn, and refuses after a pause if it gives `None`.
@@ -119,7 +133,8 @@ impl Login {
         let secret = |role: &Role| (role.id, role.lockouts, role.sealed_verifier.clone());
         let is_current = |role: &Role| today.as_ref().map(secret) == Some(secret(role));
         // An expired role waits as a wrong password does, or the time would tell that it was right.
-        let is_valid = !today.as_ref().is_some_and(|role| has_expired(&engine.0, role));
+        let is_valid = self.method() == LoginMethod::Scram
+            && !today.as_ref().is_some_and(|role| has_expired(&engine.0, role));
         match proof().filter(|_| is_valid && self.role.as_ref().is_none_or(is_current)) {
             Some(proved) => Ok((Self { role: self.role.and(today), ..self }, proved)),
             None => {
@@ -130,11 +145,51 @@ impl Login {
         }
     }
 
-    /// The client's proof was wrong. Returns what to tell it.
+    /// Takes the verdict on the client's certificate.
+    pub async fn by_certificate(self, verdict: Result<(), impl Display>) -> Result<Self> {
+        self.vouch(verdict.map(|()| Proof::Certificate)).await
+    }
+
+    /// Takes the verdict on its token: the subject, and how long after 1970 it expires.
+    pub async fn by_token(self, verdict: Result<(String, Duration), impl Display>) -> Result<Self> {
+        self.vouch(verdict.map(Proof::token)).await
+    }
+
+    /// Neither proof can be guessed, so a refusal needs no pause, and holds up nobody else who
+    /// shares the role.
+    async fn vouch(self, verdict: Result<Proof, impl Display>) -> Result<Self> {
+        let proof = match verdict {
+            Ok(proof) => proof,
+            Err(why) => return Err(self.reject(why)),
+        };
+        // The role may have changed while the client was answering.
+        let shared = &self.seat.0.engine.0;
+        let today = role_in(shared, &roles_in_force(shared).await?, self.role())?;
+        let is_same = |it: &Role| (it.id, it.lockouts);
+        let role = today.filter(|today| {
+            self.role.as_ref().map(is_same) == Some(is_same(today))
+                && Proof::suits(Some(&proof), today.login_method())
+                && !has_expired(shared, today)
+        });
+        match role {
+            Some(_) => Ok(Self { role, proof: Some(proof), ..self }),
+            None => Err(self.reject("no role of that name may log in that way")),
+        }
+    }
+
+    /// [`Login::refuse`] for a certificate or a token. `why` is logged, so it must quote neither.
+    pub fn reject(self, why: impl Display) -> SqlError {
+        let (code, why) = (SqlState::INVALID_AUTHORIZATION_SPECIFICATION, &why.to_string());
+        self.seat.0.witness(Event::FailedLogin { code, why });
+        SqlError::new(code, format!("authentication failed for user \"{}\": {why}", self.role()))
+    }
+
+    /// The client's password was wrong. Returns what to tell it.
     pub fn refuse(self) -> SqlError {
-        self.seat.0.witness(Event::FailedLogin);
+        let code = SqlState::INVALID_PASSWORD;
+        self.seat.0.witness(Event::FailedLogin { code, why: "the password was not accepted" });
         let message = format!("password authentication failed for user \"{}\"", self.role());
-        SqlError::new(SqlState::INVALID_PASSWORD, message)
+        SqlError::new(code, message)
     }
 }
 
@@ -151,8 +206,13 @@ fn check_database(shared: &Shared, asked: &str, role: &Role) -> Result<()> {
     )))
 }
 
-pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Result<Session> {
-    seat.0.admit(role)?;
+pub(crate) fn open(
+    seat: Seat,
+    role: &Role,
+    person: Option<&Person>,
+    asked: &[(String, String)],
+) -> Result<Session> {
+    seat.0.admit(role, person)?;
     let mut settings = seat.0.engine.0.default_settings.clone();
     settings.fix("session_authorization", &role.name);
     settings.fix("is_superuser", if role.superuser { "on" } else { "off" });
@@ -162,6 +222,7 @@ pub(crate) fn open(seat: Seat, role: &Role, asked: &[(String, String)]) -> Resul
             tracing::warn!(role = role.name, %error, "a role's setting does not apply");
         }
     }
+    person.map_or(Ok(()), |person| settings.prove_person(&person.name))?;
     asked.iter().try_for_each(|(name, value)| settings.set(name, value))?;
     if let Err(error) = settings.take_first_role(&seat.0) {
         // Only a superuser could mend its own setting. Any other must not get more than was meant.

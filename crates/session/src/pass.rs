@@ -12,12 +12,12 @@ use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::Shared;
-use crate::login::{check_serving, has_expired, open, role_in, roles_in_force};
+use crate::login::{Person, check_serving, has_expired, open, role_in, roles_in_force};
 use crate::{Engine, Session};
 
-/// Opens sessions on any projection of the cluster, until it or its role expires, or the role's
-/// password changes or it loses `LOGIN`. It is as secret as that password. A projection's files are
-/// enough to make one, so take none from the network but from a present member.
+/// Opens sessions on any projection of the cluster, until it, its token or its role expires, or the
+/// role's password or method changes or it loses `LOGIN`. It is as secret as that password. A
+/// projection's files are enough to make one, so take none from the network but from a present member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
     claim: Claim,
@@ -29,6 +29,9 @@ struct Claim {
     role: String,
     peer: Option<SocketAddr>,
     expires: Timestamp,
+    /// Without one, the claim and its signed bytes are as 0.6.0 has them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    person: Option<Person>,
 }
 
 impl Claim {
@@ -42,12 +45,18 @@ impl Pass {
     pub(crate) fn new(
         shared: &Shared,
         role: &Role,
-        peer: Option<SocketAddr>,
+        (peer, person): (Option<SocketAddr>, Option<Person>),
         lifetime: Duration,
     ) -> Self {
         let expires = Timestamp(wall_clock().0 + lifetime.as_micros() as i64);
-        let claim = Claim { role: role.name.clone(), peer, expires };
+        let expires = person.as_ref().map_or(expires, |it| it.expires.min(expires));
+        let claim = Claim { role: role.name.clone(), peer, expires, person };
         Self { tag: hmac::sign(&shared.secret, &claim.signed_bytes(role)).as_ref().into(), claim }
+    }
+
+    /// The person whom a token has proved, if any.
+    pub fn person(&self) -> Option<&str> {
+        self.claim.person.as_ref().map(|it| &*it.name)
     }
 
     fn role_in(&self, today: &Snapshot, shared: &Shared) -> Result<Role> {
@@ -70,7 +79,12 @@ impl Engine {
         check_serving(&self.0)?;
         let today = roles_in_force(&self.0).await?;
         let role = pass.role_in(&today, &self.0)?;
-        open(self.seat(role.id, &role.name, pass.claim.peer)?, &role, asked)
+        open(
+            self.seat(role.id, &role.name, pass.claim.peer)?,
+            &role,
+            pass.claim.person.as_ref(),
+            asked,
+        )
     }
 
     /// Fails with `28000` if this projection knows that the pass no longer holds. It waits for

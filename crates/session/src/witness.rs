@@ -37,9 +37,9 @@ use crate::{Call, Session, syntax};
 /// An error that says nothing of the data waits no longer than this for its record to be written.
 const MOST_TRANSIENT_WAIT: Duration = Duration::from_millis(100);
 
-pub(crate) enum Event {
-    Login,
-    FailedLogin,
+pub(crate) enum Event<'a> {
+    Login { person: &'a str },
+    FailedLogin { code: SqlState, why: &'a str },
     Commit { at: Position },
     RunAgain,
 }
@@ -135,20 +135,21 @@ fn fit_to_record(sql: &str) -> Cow<'_, str> {
 
 /// Statements and messages can hold a patient's data, so the process's log gets neither.
 impl Caller {
-    pub fn witness(&self, event: Event) {
+    pub fn witness(&self, event: Event<'_>) {
         let (counts, role, peer) = (&self.engine.0.counts, self.known_name(), self.peer);
         let count = match event {
-            Event::Login => {
+            Event::Login { person } => {
                 tracing::debug!(role, ?peer, "login");
                 _ = self.check_local_allowance();
-                let ticket = self.add(&self.record(Kind::Login), Outlive::PowerCut);
+                let record = Record { actor: &self.actor(person), ..self.record(Kind::Login) };
+                let ticket = self.add(&record, Outlive::PowerCut);
                 self.unsent.note(ticket, Outlive::PowerCut);
                 self.unsent.note_counted();
                 &counts.logins
             }
-            Event::FailedLogin => {
-                tracing::warn!(role, ?peer, "failed login");
-                let sqlstate = SqlState::INVALID_PASSWORD.as_str();
+            Event::FailedLogin { code, why } => {
+                tracing::warn!(role, ?peer, why, "failed login");
+                let sqlstate = code.as_str();
                 let record = Record { sqlstate, ..self.record(Kind::FailedLogin) };
                 self.read_log().add_unawaited(&record);
                 &counts.failed_logins

@@ -63,16 +63,19 @@ impl Attendance {
 pub(crate) struct Attendee {
     pub all: Arc<Attendance>,
     since_micros: AtomicU64,
+    /// The token that it logged in with has expired.
+    pub has_expired: AtomicBool,
 }
 
 impl Attendee {
     pub fn new(all: Arc<Attendance>) -> Self {
-        Self { all, since_micros: AtomicU64::new(NOT_WAITING) }
+        Self { all, since_micros: AtomicU64::new(NOT_WAITING), has_expired: false.into() }
     }
 
     /// Why this client must go once it is idle, if it must.
     pub fn dismissal(&self) -> Option<&'static str> {
-        self.all.dismissal()
+        let expired = "this session's token has expired; connect again with a new one";
+        self.has_expired.load(SeqCst).then_some(expired).or_else(|| self.all.dismissal())
     }
 
     /// Does nothing if a wait has begun already.

@@ -21,6 +21,8 @@ pub enum Severity {
 }
 
 pub enum Authentication<'a> {
+    /// Asks for a password as it is.
+    Cleartext,
     Offer(&'a [&'a str]),
     Continue(&'a str),
     Final(&'a str),
@@ -128,6 +130,7 @@ impl Messages {
                 put_u32(out, 12);
                 out.extend_from_slice(data.as_bytes());
             }
+            Authentication::Cleartext => put_u32(out, 3),
             Authentication::Done => put_u32(out, 0),
         });
     }

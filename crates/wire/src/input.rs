@@ -75,6 +75,12 @@ impl Input {
         }))
     }
 
+    /// How much of the next message has yet to arrive, once its header has.
+    pub fn missing_bytes(&self) -> usize {
+        let end = self.header(self.next).map_or(0, |(_, length)| self.next + 1 + length);
+        end.saturating_sub(self.buffer.len())
+    }
+
     /// Takes whole messages of this length together.
     pub fn skip(&mut self, bytes: usize) {
         self.next += bytes;

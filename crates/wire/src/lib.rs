@@ -2,7 +2,7 @@
 //!
 //! This crate only frames and encodes: every decision about SQL is a [`daybook_session::Session`]'s.
 //! A request that ends in Sync costs one read and one write. Left out: replication, the function
-//! call message, GSSAPI, and every login method but SCRAM-SHA-256.
+//! call message, GSSAPI, and passwords by any method but SCRAM-SHA-256.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_macros, clippy::disallowed_methods))]
 

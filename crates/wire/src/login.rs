@@ -1,17 +1,22 @@
-//! From an accepted socket to a session: TLS, the startup message, then SCRAM.
+//! From an accepted socket to a session: TLS, the startup message, then the role's way to log in.
 
+mod bearer;
 mod turnstile;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_session::{CancelKey, Engine, Session};
+use daybook_catalog::LoginMethod;
+use daybook_identity::{Provider, Refusal};
+use daybook_session::{CancelKey, Engine, Login, Session};
 use daybook_value::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_rustls::server::TlsStream;
 
+use self::bearer::Bearer;
 use self::turnstile::Turnstile;
 use crate::backend::{Authentication, Messages, Severity};
 use crate::frontend::{Fields, Opening, Startup, violation};
@@ -34,6 +39,7 @@ type Secured = TlsStream<Socket>;
 
 pub struct Door {
     tls: daybook_lock::RwLock<Tls>,
+    pub provider: daybook_lock::RwLock<Option<Arc<Provider>>>,
     engine: Engine,
     waiting: Semaphore,
     turnstile: Turnstile,
@@ -42,7 +48,7 @@ pub struct Door {
 impl Door {
     pub fn new(tls: Tls, engine: Engine) -> Self {
         let (waiting, turnstile) = (Semaphore::new(MAX_WAITING), Turnstile::of_machine());
-        Self { tls: tls.into(), engine, waiting, turnstile }
+        Self { tls: tls.into(), provider: None.into(), engine, waiting, turnstile }
     }
 
     pub fn set_tls(&self, tls: Tls) {
@@ -153,28 +159,62 @@ impl Door {
             turn => turn,
         };
         let login = self.engine.begin_login(&role, Some(peer)).await?;
-
-        let end_point = tls.end_point.as_deref();
-        out.authentication(Authentication::Offer(scram::mechanisms(end_point)));
-        out.send(stream).await?;
-        let mut fields = read_answer(stream, input).await?;
-        let mechanism = fields.text()?;
-        let client_first = daybook_value::text::utf8(fields.sized()?.unwrap_or_default())?;
-        let (verifier, nonce) = (login.verifier().clone(), scram::new_nonce());
-        let exchange = Exchange::start(mechanism, client_first, end_point, verifier, &nonce)?;
-        out.authentication(Authentication::Continue(exchange.server_first()));
-        out.send(stream).await?;
-
-        let client_final = String::from_utf8_lossy(read_answer(stream, input).await?.rest());
-        // The rest is mostly waiting, which after wrong passwords takes seconds.
-        drop(turn);
-        let (login, server_final) = login.judge(|| exchange.finish(&client_final)).await?;
+        let (provider, method, mut last_word) =
+            (self.provider.read().clone(), login.method(), None);
+        let login = match method {
+            LoginMethod::Scram => {
+                let proved = by_password(stream, input, &mut out, tls, login, turn).await?;
+                last_word = Some(proved.1);
+                proved.0
+            }
+            LoginMethod::Cert => {
+                let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+                let authority = tls.authority.as_ref().ok_or(Refusal::NoAuthority);
+                let verdict = authority.and_then(|it| it.judge(chain, &role));
+                drop(turn);
+                login.by_certificate(verdict).await?
+            }
+            LoginMethod::Oauth | LoginMethod::Token => {
+                let (out, provider) = (&mut out, provider.as_deref());
+                let bearer = Bearer { stream, input, out, provider, turn };
+                match method {
+                    LoginMethod::Oauth => bearer.by_sasl(login).await?,
+                    _ => bearer.in_place_of_password(login).await?,
+                }
+            }
+        };
         let mut session = login.admit_to(&database, &settings).await?;
-        out.authentication(Authentication::Final(&server_final));
+        last_word.inspect(|it| out.authentication(Authentication::Final(it)));
         out.welcome(&mut session);
         out.send(stream).await?;
         Ok(Some(session))
     }
+}
+
+/// Also returns SCRAM's last message, which is for a client that has been admitted.
+async fn by_password(
+    stream: &mut Secured,
+    input: &mut Input,
+    out: &mut Messages,
+    tls: &Tls,
+    login: Login,
+    turn: Option<SemaphorePermit<'_>>,
+) -> Result<(Login, String), Fault> {
+    let end_point = tls.end_point.as_deref();
+    out.authentication(Authentication::Offer(scram::mechanisms(end_point)));
+    out.send(stream).await?;
+    let mut fields = read_answer(stream, input).await?;
+    let mechanism = fields.text()?;
+    let client_first = daybook_value::text::utf8(fields.sized()?.unwrap_or_default())?;
+    let (verifier, nonce) = (login.verifier().clone(), scram::new_nonce());
+    let exchange = Exchange::start(mechanism, client_first, end_point, verifier, &nonce)?;
+    out.authentication(Authentication::Continue(exchange.server_first()));
+    out.send(stream).await?;
+
+    let client_final = String::from_utf8_lossy(read_answer(stream, input).await?.rest());
+    // The rest is mostly waiting, which after wrong passwords takes seconds.
+    drop(turn);
+    Ok(login.judge(|| exchange.finish(&client_final)).await?)
 }
 
 #[derive(PartialEq, Eq)]
@@ -207,10 +247,18 @@ async fn read_opening(stream: &mut (impl AsyncRead + Unpin)) -> Result<Opening, 
 }
 
 async fn read_answer<'a>(stream: &mut Secured, input: &'a mut Input) -> Result<Fields<'a>, Fault> {
+    read_answer_within(stream, input, MAX_LOGIN_MESSAGE_BYTES).await
+}
+
+async fn read_answer_within<'a>(
+    stream: &mut Secured,
+    input: &'a mut Input,
+    limit_bytes: usize,
+) -> Result<Fields<'a>, Fault> {
     loop {
-        match input.next_within(MAX_LOGIN_MESSAGE_BYTES)? {
+        match input.next_within(limit_bytes)? {
             Some(frame) if frame.tag == b'p' => return Ok(input.fields(&frame)),
-            Some(_) => return Err(violation("expected a SASL response").into()),
+            Some(_) => return Err(violation("expected a password or a SASL response").into()),
             None => input.fill(stream, None).await?,
         }
     }

@@ -9,10 +9,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use daybook_identity::Provider;
 use daybook_lock::Mutex;
 use daybook_memory::Footprint;
 use daybook_session::{Engine, Session};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 use crate::attendance::{Attendance, Attendee};
 use crate::backend::Messages;
@@ -54,12 +56,30 @@ impl Roster {
         session.rest();
         let attendee = Arc::new(Attendee::new(self.attendance.clone()));
         let number = self.next_session.fetch_add(1, Relaxed);
+        let expire = |left| self.clone().expire_after(left, (number, attendee.clone()));
         Box::new(Client {
+            _expiry: session.token_time_left().map(expire),
             connection: Connection::new(stream, session, attendee.clone()),
             input,
             attendee,
             registered: Registered(self, number),
         })
+    }
+
+    /// Dismisses a client when its token expires. Dropping the result ends that wait.
+    fn expire_after(
+        self: Arc<Self>,
+        left: Duration,
+        (number, attendee): (u64, Arc<Attendee>),
+    ) -> oneshot::Sender<()> {
+        let (guard, dropped) = oneshot::channel();
+        daybook_runtime::spawn(async move {
+            if daybook_runtime::timeout(left, dropped).await.is_err() {
+                attendee.has_expired.store(true, SeqCst);
+                self.sessions.lock().get(&number).inspect(|(task, _)| task.wake_by_ref());
+            }
+        });
+        guard
     }
 }
 
@@ -71,6 +91,15 @@ impl Server {
     /// Gives later connections another certificate.
     pub fn set_tls(&self, tls: Tls) {
         self.door.set_tls(tls);
+    }
+
+    /// The one whose tokens later logins may use.
+    pub fn set_provider(&self, provider: Option<Arc<Provider>>) {
+        *self.door.provider.write() = provider;
+    }
+
+    pub fn provider(&self) -> Option<Arc<Provider>> {
+        self.door.provider.read().clone()
     }
 
     /// Logs a client in, from the first byte that it sends. Give each a task of its own.
@@ -117,6 +146,7 @@ pub struct Client {
     input: Input,
     attendee: Arc<Attendee>,
     registered: Registered,
+    _expiry: Option<oneshot::Sender<()>>,
 }
 
 impl Client {

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use daybook_identity::Authority;
 use ring::digest;
 use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
 use tokio_rustls::TlsAcceptor;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
@@ -22,6 +24,7 @@ pub struct Tls {
     /// RFC 5929's `tls-server-end-point`. `None` if it is undefined for this certificate, and
     /// then SCRAM-SHA-256-PLUS is not offered.
     pub(crate) end_point: Option<Vec<u8>>,
+    pub(crate) authority: Option<Arc<Authority>>,
 }
 
 impl Tls {
@@ -30,17 +33,27 @@ impl Tls {
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, TlsError> {
+        Self::with_authority(chain, key, None)
+    }
+
+    /// With an authority, it asks clients for a certificate, though they need not show one.
+    pub fn with_authority(
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+        authority: Option<Arc<Authority>>,
+    ) -> Result<Self, TlsError> {
+        let clients = authority.as_deref().map(Authority::for_handshakes);
         let end_point = chain.first().and_then(|certificate| end_point(certificate));
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
+            .with_client_cert_verifier(clients.unwrap_or_else(WebPkiClientVerifier::no_client_auth))
             .with_single_cert(chain, key)?;
         config.alpn_protocols = vec![ALPN.to_vec()];
         // PostgreSQL does not resume sessions either, so drivers do not try.
         config.send_tls13_tickets = 0;
-        Ok(Self { acceptor: Arc::new(config).into(), end_point })
+        Ok(Self { acceptor: Arc::new(config).into(), end_point, authority })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Roles, and their grants. No password verifier is ever shown.
 
-use daybook_catalog::{NewObjects, PUBLIC, Privileges, Role, RoleId, spaces};
+use daybook_catalog::{LoginMethod, NewObjects, PUBLIC, Privileges, Role, RoleId, spaces};
 use daybook_format::Space;
 use daybook_value::{SqlError, SqlState, Value};
 
@@ -88,8 +88,11 @@ pub(super) const TABLES: &[Declaration] = &[
 ];
 
 fn settings(listing: Listing, role: &Role) -> Option<Value> {
-    let settings = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
-    (!role.settings.is_empty() && listing.acts_as(role.id)).then(|| array(settings))
+    let acts_as = listing.acts_as(role.id);
+    let is_shown = |name: &str| acts_as || name == LoginMethod::SETTING && listing.manages_roles();
+    let shown = role.settings.iter().filter(|(name, _)| is_shown(name));
+    let shown = Vec::from_iter(shown.map(|(name, value)| format!("{name}={value}")));
+    (!shown.is_empty()).then(|| array(shown))
 }
 
 fn role_row(listing: Listing, role: &Role) -> Row {

@@ -75,9 +75,13 @@ pub(super) const TERMINATE: SessionFunction = SessionFunction {
     ..CANCEL
 };
 
+/// People who share a role by their tokens do not share their sessions.
 fn governs(host: &SessionHost<'_>, other: &Caller) -> bool {
-    let role = host.job.role();
-    role == other.role || other.key == host.job.caller.key || host.today.is_superuser(role)
+    let (role, own) = (host.job.role(), &*host.job.caller);
+    let [mine, theirs] = [own, other].map(|it| it.person().map(|person| &person.name));
+    role == other.role && (theirs.is_none() || theirs == mine)
+        || other.key == own.key
+        || host.today.is_superuser(role)
 }
 
 fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Value> {
@@ -89,7 +93,7 @@ fn signal(host: &SessionHost<'_>, pid: &Value, send: fn(&Caller)) -> Result<Valu
     let Some(pid) = pid.as_int() else { return Ok(Value::Null) };
     let Some(caller) = host.job.shared().callers.get(pid as u32) else { return Ok(false.into()) };
     if !governs(host, &caller) {
-        let message = "only a superuser may stop another role's session";
+        let message = "only a superuser may stop the session of another role or person";
         return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
     }
     send(&caller);

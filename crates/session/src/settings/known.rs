@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use daybook_catalog::{ReadLogMode, ReadRate, SearchPath};
+use daybook_catalog::{LoginMethod, ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
 use daybook_projection::Lock;
 use daybook_value::setting::{boolean, invalid, is_utf8, letters};
@@ -88,6 +88,7 @@ pub static KNOWN: &[Known] = &[
     setting("daybook.partial_dump", "off", Rule::Parsed(partial_dump)),
     setting(ReadLogMode::SETTING, "strict", Rule::Fixed),
     setting(ReadRate::SETTING, "0", Rule::Fixed),
+    setting(LoginMethod::SETTING, "scram", Rule::Fixed),
     // The session answers for this one itself.
     setting(POSITION, "", Rule::Fixed),
     reported("application_name", "", Rule::Free),
@@ -162,6 +163,10 @@ fn person(settings: &mut Settings, value: &str) -> Result<Text> {
     const MAX_BYTES: usize = 256;
     if value.len() > MAX_BYTES {
         return Err(SqlError::limit(format!("a person's name may have at most {MAX_BYTES} bytes")));
+    }
+    if settings.is_person_proved && settings.person != value {
+        let message = format!("{PERSON} comes from this session's token, and cannot be changed");
+        return Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, message));
     }
     (settings.person, settings.spent_person) = (value.into(), Spent::No);
     Ok(settings.person.clone())

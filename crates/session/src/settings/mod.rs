@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daybook_catalog::{ReadLogMode, ReadRate, SearchPath};
+use daybook_catalog::{LoginMethod, ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
 use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
 
@@ -45,6 +45,8 @@ pub struct Settings {
     spent_reason: Spent,
     pub person: Text,
     spent_person: Spent,
+    /// A token has named the person, for the whole session.
+    is_person_proved: bool,
     pub as_of: Option<Position>,
     pub floor: Option<Position>,
     pub wait_limit: Duration,
@@ -83,6 +85,7 @@ impl Default for Settings {
             spent_reason: Spent::No,
             person: Text::default(),
             spent_person: Spent::No,
+            is_person_proved: false,
             as_of: None,
             floor: None,
             wait_limit: Duration::ZERO,
@@ -157,10 +160,16 @@ impl Settings {
         match name {
             ReadLogMode::SETTING => _ = ReadLogMode::parse(value)?,
             ReadRate::SETTING => _ = ReadRate::parse(value)?,
+            LoginMethod::SETTING => _ = LoginMethod::parse(value)?,
             _ => return self.set(name, value),
         }
         self.fix(name, &value.to_ascii_lowercase());
         Ok(())
+    }
+
+    /// Call before the session starts, so that every state that it can return to has this person.
+    pub fn prove_person(&mut self, name: &str) -> Result<()> {
+        self.set(PERSON, name).map(|()| self.is_person_proved = true)
     }
 
     /// Gives a setting the value that it has in `initial`.

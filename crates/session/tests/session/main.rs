@@ -29,6 +29,7 @@ mod pins;
 mod pipelining;
 mod policies;
 mod privacy_officer;
+mod proofs;
 mod reach;
 mod read_log;
 mod readers;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_catalog::{
-    Access, Catalog, Command, Condition, DefaultGrants, Duty, Grants, NewObjects, Policy,
-    Privileges, ReadLogMode, ReadRate, Role, RoleId, RowSecurity, spaces,
+    Access, Catalog, Command, Condition, DefaultGrants, Duty, Grants, LoginMethod, NewObjects,
+    Policy, Privileges, ReadLogMode, ReadRate, Role, RoleId, RowSecurity, spaces,
 };
 use daybook_format::{Entry, Space, Timestamp, Write};
 use daybook_value::{Context, Type, text};
@@ -101,7 +101,9 @@ fn describe_role(role: &Role) -> Thing {
         .withholding("password", sealed_verifier.as_ref());
     settings.iter().fold(thing, |thing, (name, value)| match &**name {
         // These take only a number or one of a few words. Others, such as `app.patient`, take any text.
-        ReadLogMode::SETTING | ReadRate::SETTING => thing.with(name, value.to_ascii_lowercase()),
+        LoginMethod::SETTING | ReadLogMode::SETTING | ReadRate::SETTING => {
+            thing.with(name, value.to_ascii_lowercase())
+        }
         _ => thing.withholding(name, Some(value)),
     })
 }

@@ -3,7 +3,7 @@
 //! Whoever decides how a role logs in can become that role. So `CREATEROLE` decides that only for
 //! its own new roles, while they have nothing worth taking. Any other it can only shut out.
 
-use daybook_catalog::{Duty, Role, RoleId};
+use daybook_catalog::{Duty, LoginMethod, Role, RoleId};
 use daybook_value::{Result, SqlError, SqlState};
 use sqlparser::ast;
 
@@ -98,7 +98,10 @@ impl Editor<'_, '_> {
     /// Whether the current role made it, and nobody has given it anything since.
     fn is_own_new_role(&self, role: &Role) -> bool {
         let Role { login, lockouts, valid_until, connection_limit, inherits_nothing, .. } = *role;
+        let mut settings = role.settings.clone();
+        settings.retain(|name, _| name == LoginMethod::SETTING);
         let as_created = Role {
+            settings,
             login,
             lockouts,
             valid_until,

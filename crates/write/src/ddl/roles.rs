@@ -1,6 +1,8 @@
 //! `CREATE`, `ALTER` and `DROP ROLE`.
 
-use daybook_catalog::{Catalog, Change, ReadRate, Role, RoleId, Verifier, is_portable_password};
+use daybook_catalog::{
+    Catalog, Change, LoginMethod, ReadRate, Role, RoleId, Verifier, is_portable_password,
+};
 use daybook_format::{ClusterVersion, Timestamp};
 use daybook_query::identifier;
 use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, text};
@@ -108,8 +110,10 @@ impl Editor<'_, '_> {
         let mut role = old.clone();
         let is_password = |option: &_| matches!(option, ast::RoleOption::Password(_));
         // With the password of a role that it has taken, it could log in as another actor.
-        let is_own_password =
-            options.iter().all(is_password) && [self.run.role, self.run.login] == [role.id; 2];
+        // Nor may one of those who share a role by their tokens leave a password in it.
+        let is_own_password = options.iter().all(is_password)
+            && [self.run.role, self.run.login] == [role.id; 2]
+            && role.login_method() == LoginMethod::Scram;
         let is_managed =
             self.before.creates_roles(self.run.role) && !options.iter().any(is_password);
         if !is_own_password && !is_managed {
@@ -143,10 +147,17 @@ impl Editor<'_, '_> {
     ) -> Result<()> {
         use ast::AlterRoleOperation::{Reset, Set};
         use ast::{ResetConfig, SetConfigValue};
-        self.require_superuser("change a role's settings")?;
-        let mut role = self.role(name)?.clone();
-        let (recorded, cap) = (role.read_log_mode(), role.read_rate());
         let spelt = |name: &ast::ObjectName| name.to_string().replace('"', "").to_ascii_lowercase();
+        let is_of_login = matches!(
+            operation,
+            Set { config_name: it, .. } | Reset { config_name: ResetConfig::ConfigName(it), .. }
+                if spelt(it) == LoginMethod::SETTING
+        );
+        if !(is_of_login && self.before.creates_roles(self.run.role)) {
+            self.require_superuser("change a role's settings")?;
+        }
+        let old = self.role(name)?.clone();
+        let (mut role, recorded, cap) = (old.clone(), old.read_log_mode(), old.read_rate());
         match operation {
             Set { config_name, config_value: SetConfigValue::Value(value), in_database: None } => {
                 let (setting, value) = (spelt(config_name), setting_text(value));
@@ -169,10 +180,21 @@ impl Editor<'_, '_> {
             return Err(denied("a role cannot raise or lift its own rate of reads")
                 .with_hint("Another superuser can."));
         }
-        // 0.6.0 would pass over the setting, and answer at any rate.
-        if role.settings.contains_key(ReadRate::SETTING) {
-            self.require_eighth_version(ReadRate::SETTING)?;
+        // 0.6.0 would pass over these settings, and answer at any rate or take a password.
+        for setting in [ReadRate::SETTING, LoginMethod::SETTING] {
+            if role.settings.contains_key(setting) {
+                self.require_eighth_version(setting)?;
+            }
         }
+        if is_of_login {
+            let with_password = |it: &Role| it.with_current_password(self.run.txn);
+            self.check_managed_change(&with_password(&old)?, &with_password(&role)?)?;
+        }
+        if role.id == RoleId::ADMINISTRATOR && role.login_method() != LoginMethod::Scram {
+            return Err(denied("the administrator must log in by its password"));
+        }
+        // So all that a role does while it takes tokens is by a person whom one has proved.
+        role.lockouts += u64::from(role.login_method() != old.login_method());
         self.catalog.put_role(role);
         Ok(())
     }

@@ -294,6 +294,7 @@ async fn what_an_older_build_would_misread_is_not_stored_before_cluster_version_
         "ALTER ROLE usual CREATEROLE",
         "CREATE ROLE team ADMIN usual",
         "GRANT pg_monitor TO usual",
+        "ALTER ROLE usual SET daybook.login = 'token'",
         "GRANT EXECUTE ON PROCEDURE daybook.place_hold TO usual",
     ];
     run(&mut admin, "CREATE ROLE usual VALID UNTIL 'infinity' CONNECTION LIMIT -1").await;
