@@ -1,5 +1,6 @@
 //! A projection that caches: where its store gets published bytes, and which state it rests on.
 
+mod holders;
 mod shelf;
 mod supply;
 mod tenant;

@@ -1,4 +1,4 @@
-//! Fetching published bytes: from the publisher, then from another cache, and last from the archive.
+//! Fetching published bytes: from a peer that has the file, then from another cache, and last from the archive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,11 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use daybook_archive::snapshot::{Loan, Registry, hold};
 use daybook_format::ProjectionId;
+use daybook_format::probe::reached;
 use daybook_lock::{Mutex, RwLock};
 use daybook_projection::{Projection, Wanted};
-use daybook_store::{Care, Chunk, Store, Supplier};
+use daybook_store::{Care, Chunk, FileId, Store, Supplier};
 use tokio::sync::OnceCell;
 
+use super::holders::Holders;
 use super::shelf::Shelf;
 use super::{CacheReport, Peers, Reach, current};
 use crate::Cause;
@@ -28,6 +30,7 @@ pub struct Supply<R: Reach> {
     shelves: RwLock<Vec<Labelled<R>>>,
     /// Every client misses a new snapshot's filters at once, and they share one fetch of each.
     under_way: Mutex<BTreeMap<Chunk, Arc<OnceCell<Bytes>>>>,
+    holders: Mutex<Holders<FileId>>,
     from_peers: AtomicU64,
     from_archive: AtomicU64,
     /// Why it could not move on, when it last looked.
@@ -37,7 +40,8 @@ pub struct Supply<R: Reach> {
 impl<R: Reach> Supply<R> {
     pub fn new(reach: Arc<R>) -> Self {
         let (shelves, under_way, from_peers, from_archive, unadopted) = Default::default();
-        Self { reach, shelves, under_way, from_peers, from_archive, unadopted }
+        let holders = Mutex::new(Holders::new());
+        Self { reach, shelves, under_way, holders, from_peers, from_archive, unadopted }
     }
 
     pub(super) fn shelf(&self, label: &[u8]) -> Option<Arc<Shelf<R>>> {
@@ -119,12 +123,25 @@ impl<R: Reach> Supply<R> {
         let ask = |peer| {
             let bytes = self.reach.ask(peer, Wanted::Bytes(chunk), patience);
             let bytes = bytes.filter(|it| it.len() == chunk.length as usize);
+            self.holders.lock().note(chunk.file, peer, bytes.is_some());
             bytes.inspect(|_| _ = self.from_peers.fetch_add(1, Relaxed))
         };
         let lender = shelf.loan.advance.map(|it| it.lender);
         let peers = if care == Care::Quick { self.reach.peers() } else { Peers::default() };
         let owner = lender.or(shelf.loan.publisher).filter(|it| peers.full.contains(it));
-        if let Some(bytes) = owner.into_iter().chain(peers.caches.first().copied()).find_map(ask) {
+        if care == Care::Sure {
+            self.holders.lock().forget(&chunk.file);
+        }
+        let all = peers.full.iter().chain(&peers.caches).copied();
+        let first = self.holders.lock().choose(&chunk.file, owner, all);
+        if let Some(bytes) = first.and_then(ask) {
+            if first != owner {
+                reached("cache-spares-publisher");
+            }
+            return Ok(bytes);
+        }
+        let rest = owner.into_iter().chain(peers.caches.first().copied());
+        if let Some(bytes) = rest.filter(|&peer| Some(peer) != first).find_map(ask) {
             return Ok(bytes);
         }
         let mut outcome = shelf.read(chunk, care, (patience, owner.map(|_| FIRST_VISIT)));
@@ -142,6 +159,11 @@ impl<R: Reach> Supply<R> {
             Ok(None) => unlent(&shelf.loan),
             Err(failure) => failure.why,
         };
+        // The wrong bytes may have been another peer's.
+        let publisher = shelf.loan.publisher.filter(|_| care == Care::Sure && lender.is_none());
+        if let Some(bytes) = publisher.filter(|&it| self.is_connected(it)).and_then(ask) {
+            return Ok(bytes);
+        }
         // Nobody else need have this file, so a lender that is only busy is waited for. If it has
         // gone, its successor is: the store then goes on with the read from that one's files.
         let Some(lender) = lender else { return Err(problem) };
