@@ -8,7 +8,8 @@
 //! - `job` runs one plan, within a `budget`: in place if it is short, or else on its own thread.
 //! - `transaction` keeps a transaction's statements, and runs them again until their results are
 //!   final. `request` makes that outcome repeatable under a request id.
-//! - `fate` keeps what became of a commit until its client has been told. Every error consults it.
+//! - `untold` keeps what became of a commit until its client has been told, and `failure` chooses
+//!   every error in the light of that.
 //! - `holdings` bounds what sessions keep, `derived` their trees and plans, and `pins` their snapshots.
 //! - `host` gives a statement the system tables, and the functions that ask about the session.
 //! - `witness` is passed by every login, read and refusal, and `daybook_read_log` commits their records.
@@ -31,7 +32,7 @@ mod description;
 mod detour;
 mod engine;
 mod errors;
-mod fate;
+mod failure;
 mod holdings;
 mod host;
 mod housekeeping;
@@ -59,6 +60,7 @@ mod threads;
 mod transaction;
 mod turnstile;
 mod twin;
+mod untold;
 mod version;
 mod witness;
 
@@ -74,7 +76,6 @@ pub use description::{Expected, is_doubtful, is_stale};
 pub use detour::Detour;
 pub use engine::{Engine, Options};
 pub use errors::is_transient;
-pub use fate::{Fate, Replaces};
 pub use holdings::Claim;
 pub use login::Login;
 pub use outcome::{Notice, Outcome, Reply, Rows, Table, Tag};
@@ -84,9 +85,10 @@ pub use pool::Share;
 pub use position::{Reported, TrueAt};
 pub use script::{has_copy, lacks_commit};
 pub use session::{
-    Calls, Checkpoint, Freshness, Moment, Proposed, Session, Shape, Then, TransactionStatus,
+    Calls, Checkpoint, Freshness, Moment, Proposed, Session, Shape, Spoilt, Then, TransactionStatus,
 };
 pub use settings::POSITION;
 pub use statement::{Call, Statement};
 pub use stream::RowStream;
 pub use twin::is_shadowing;
+pub use untold::Replaces;

@@ -99,7 +99,7 @@ impl Session {
     ) -> Result<Option<Denial>> {
         let caller = self.caller();
         let next =
-            caller.wait_for_output().await.map_err(|it| self.qualify(it, Replaces::Output))?;
+            caller.wait_for_output().await.map_err(|it| self.error_for(it, Replaces::Output))?;
         let oldest = permits.iter().map(|it| it.as_ref().began).min();
         let is_late = |began: Instant| {
             began.elapsed() > PROMPT_ANSWER && !planted("sql-held-reply-outlasts-revoke")

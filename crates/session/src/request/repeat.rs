@@ -12,7 +12,7 @@ use super::circumstances::PoliciesUsed;
 use super::{Fingerprint, Part, Record, Recorded, Relied};
 use crate::TrueAt;
 use crate::errors::is_transient;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::job::Job;
 use crate::permit::Grounds;
 use crate::position::Basis;
@@ -116,11 +116,11 @@ impl Repeat {
     }
 
     /// What an error would hide, if it took the place of the answers that this has given.
-    pub fn fate(&self) -> Fate {
+    pub fn commit_status(&self) -> CommitStatus {
         match (self.has_answered, self.record.has_succeeded()) {
-            (false, _) => Fate::Unwritten,
-            (true, false) => Fate::Ended,
-            (true, true) => Fate::Committed(self.position),
+            (false, _) => CommitStatus::Unwritten,
+            (true, false) => CommitStatus::Ended,
+            (true, true) => CommitStatus::Committed(self.position),
         }
     }
 

@@ -7,6 +7,7 @@ use daybook_value::{Context, Result, SqlError, SqlState, Type, Value, binary, te
 
 use super::pooled::{Described, goes_by_marks};
 use super::{Freshness, Session, Then};
+use crate::Spoilt;
 use crate::arguments::{Argument, Arguments, Origin, about_parameter, read_briefly};
 use crate::description::stale;
 use crate::errors::is_transient;
@@ -195,7 +196,11 @@ impl Session {
 
     /// Starts a bound query before its client has asked for rows. The inner error is the query's
     /// own, to be given when they are asked for, and the transaction goes on until then.
-    pub async fn start_bound(&mut self, call: Call, portal: u64) -> Result<Result<RowStream>> {
+    pub async fn start_bound(
+        &mut self,
+        call: Call,
+        portal: u64,
+    ) -> Result<Result<RowStream, Box<Spoilt>>> {
         self.release().await?;
         let error = match self.start_cursor(call, Then::More, Some(portal)).await {
             Ok(rows) => return Ok(Ok(rows)),
@@ -205,10 +210,13 @@ impl Session {
         if is_transient(&error) || !self.settings().request_id.is_empty() {
             return Err(error);
         }
+        let permit = self.error_permit.take().or_else(|| self.work.as_ref()?.permit_of_error());
         self.work.iter_mut().for_each(Work::pass_over_failure);
         let (refused, context) = (self.at_fault.take(), self.context());
         let person = &self.settings().person;
-        Ok(Err(Box::pin(self.caller().witness_refusal(error, refused, (context, person))).await))
+        let error =
+            Box::pin(self.caller().witness_refusal(error, refused, (context, person))).await;
+        Ok(Err(Box::new(Spoilt { error, permit })))
     }
 }
 

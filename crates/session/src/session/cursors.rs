@@ -11,7 +11,7 @@ use daybook_value::{Result, SqlError, SqlState, Value};
 
 use super::odbc::is_drivers_cursor;
 use super::prepare::unprepared;
-use super::{Session, Then, TransactionStatus};
+use super::{EarlyCommit, Session, Then, TransactionStatus};
 use crate::copy_source::CopySource;
 use crate::errors::{is_transient, needs_block};
 use crate::position::Basis;
@@ -26,6 +26,13 @@ use crate::{
 const MAX_CURSORS: usize = 100;
 const UNCOUNTED_ARGUMENT_BYTES: usize = 1024;
 const UNCOUNTED_TEXT_BYTES: usize = 4096;
+
+/// The error of a query that was started before its client asked.
+pub struct Spoilt {
+    pub(super) error: SqlError,
+    /// For the rows that it may quote.
+    pub(super) permit: Option<Permit>,
+}
 
 pub(super) struct Cursor {
     pub rows: RowStream,
@@ -78,7 +85,7 @@ impl Session {
 
     /// Whether the call writes, outside `BEGIN`, and would be the first part of its transaction.
     pub fn is_lone_write(&self, call: &Call) -> bool {
-        self.status == TransactionStatus::Idle
+        self.status() == TransactionStatus::Idle
             && self.work.is_none()
             && self.names_write(&call.statement)
     }
@@ -98,8 +105,8 @@ impl Session {
     /// Call when such a write has committed before its request's end, so that its rows could leave.
     /// Its portal lasts until then, and no error until then may say that nothing was written.
     pub fn note_early_commit(&mut self, had_label: bool) {
-        (self.has_committed_early, self.closed_from) = (true, None);
-        self.has_spent_label_early = had_label;
+        self.early_commit = if had_label { EarlyCommit::Labelled } else { EarlyCommit::Unlabelled };
+        self.closed_from = None;
     }
 
     /// Whether the next write would have a request id or a reason.
@@ -109,7 +116,7 @@ impl Session {
 
     /// A later write of that request would have neither, and each repeat would save it again.
     pub(super) fn check_label_not_spent(&self) -> Result<()> {
-        if !(self.has_committed_early && self.has_spent_label_early) {
+        if self.early_commit != EarlyCommit::Labelled {
             return Ok(());
         }
         Err(SqlError::unsupported(
@@ -126,6 +133,12 @@ impl Session {
     /// Call when the client comes back for such rows. An error is then their query's.
     pub fn take_up(&mut self, rows: &RowStream) {
         (self.at_fault, self.error_permit) = (self.prepare_to_fetch(rows), rows.permit().cloned());
+    }
+
+    /// Call when the client comes back for the error of a query that was started early.
+    pub fn take_up_error(&mut self, spoilt: &Spoilt) -> SqlError {
+        self.error_permit.clone_from(&spoilt.permit);
+        spoilt.error.clone()
     }
 
     fn prepare_to_fetch(&self, rows: &RowStream) -> Option<Refused> {
@@ -176,7 +189,7 @@ impl Session {
         then: Then,
     ) -> Result<Outcome> {
         let (with_hold, is_drivers) = (hold != Hold::No, is_drivers_cursor(name, hold));
-        let is_outside = self.status == TransactionStatus::Idle && !self.is_in_script;
+        let is_outside = self.status() == TransactionStatus::Idle && !self.is_in_script;
         if is_outside && !with_hold {
             return Err(needs_block("DECLARE CURSOR"));
         }
@@ -313,7 +326,7 @@ impl Session {
         then: Then,
     ) -> Result<Reply> {
         let mut sql = source.sql(self.copied_table(source, outer).await?.as_deref());
-        if self.status != TransactionStatus::Idle || self.work.is_some() || then == Then::More {
+        if self.status() != TransactionStatus::Idle || self.work.is_some() || then == Then::More {
             sql = self.query_of_first_copy(source, outer)?.unwrap_or(sql);
         }
         let query = self.inner_query(&sql, outer, Some(Arc::new(options.clone())))?;

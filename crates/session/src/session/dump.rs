@@ -32,7 +32,7 @@ impl Session {
             }
             _ => false,
         };
-        if !is_dump || self.status != TransactionStatus::Open {
+        if !is_dump || self.status() != TransactionStatus::Open {
             return Ok(());
         }
         // Only with `--enable-row-security` has it asked for policies, beside its other settings.

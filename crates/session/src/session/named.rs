@@ -138,7 +138,7 @@ impl Session {
     /// Call when a request has ended.
     pub(super) fn release_unused_memory(&mut self) {
         self.statements.script = Share::default();
-        if self.status == super::TransactionStatus::Idle {
+        if self.status() == super::TransactionStatus::Idle {
             let bytes = self.settings().custom_bytes().saturating_sub(ASSURED_BYTES);
             let (pool, role) = (&self.seat.0.engine.0.holdings.statements, self.seat.0.role);
             pool.set(&mut self.statements.settings, role, bytes);

@@ -34,7 +34,7 @@ pub(super) enum Opening {
 impl Session {
     /// Call before each call runs.
     pub(super) fn note_opening(&mut self, call: &Call) {
-        if self.status != TransactionStatus::Open || self.opening != Opening::NoneYet {
+        if self.status() != TransactionStatus::Open || self.opening != Opening::NoneYet {
             return;
         }
         self.opening = match call.action() {
@@ -72,7 +72,7 @@ impl Session {
             call.action(),
             Action::Command(Command::Commit { .. } | Command::Rollback { .. })
         );
-        if !is_end || self.status != TransactionStatus::Failed {
+        if !is_end || self.status() != TransactionStatus::Failed {
             return Ok(());
         }
         let ended = self.cursors.values_mut().filter(|it| it.is_drivers && !it.outlives_rollback());

@@ -364,7 +364,7 @@ impl Session {
         let is_write = is_write && self.check_writable(self.settings().as_of.is_some()).is_ok();
         match (&today, &mut self.work) {
             (Err(error), Some(work))
-                if !is_transient(error) && self.status == TransactionStatus::Open =>
+                if !is_transient(error) && self.state.status() == TransactionStatus::Open =>
             {
                 Box::pin(work.ask_schema(question, (bytes, is_write))).await
             }

@@ -34,7 +34,7 @@ impl Session {
 
     /// Whether a statement would be among its request's, and not a query that stands alone.
     pub(super) fn would_join_request(&self, source: &Source) -> bool {
-        source.is_write || self.status != TransactionStatus::Idle || self.work.is_some()
+        source.is_write || self.status() != TransactionStatus::Idle || self.work.is_some()
     }
 
     /// The step that is likeliest to answer a statement with rows, whose arguments are yet to come.
@@ -160,7 +160,7 @@ impl Session {
     /// Call when text in a block could not be prepared. By a repeat's time, it may be possible.
     pub(super) fn note_unprepared(&mut self, sql: &str, error: &SqlError) {
         let has_id = !self.settings().request_id.is_empty();
-        if has_id && self.status == TransactionStatus::Open && syntax::split(sql).count() == 1 {
+        if has_id && self.status() == TransactionStatus::Open && syntax::split(sql).count() == 1 {
             let outline = Outline::of(syntax::split(sql).next().unwrap_or_default());
             let text = Fingerprint::text(self.shared(), &outline);
             self.work.iter_mut().for_each(|work| work.note_unprepared(text, error));

@@ -61,7 +61,7 @@ impl Session {
         self.pooling.note_script(script);
         // No pooler logs in as psql, whose user may well type the same.
         self.is_changing_hands = announces_client(script)
-            && self.status == TransactionStatus::Idle
+            && self.status() == TransactionStatus::Idle
             && !matches!(self.baseline.get("application_name"), Ok((_, "psql")));
     }
 
@@ -176,7 +176,7 @@ impl Session {
     }
 
     pub(super) async fn set_snapshot(&mut self, position: &str) -> Result<Outcome> {
-        if self.status == TransactionStatus::Idle {
+        if self.status() == TransactionStatus::Idle {
             return Err(needs_block("SET TRANSACTION SNAPSHOT"));
         }
         if self.has_queried {
@@ -191,7 +191,9 @@ impl Session {
 
     /// For a command that ends its request.
     pub(super) fn warn_of_lost_settings(&self, outcome: &mut Outcome) {
-        if self.status == TransactionStatus::Idle && self.work.is_none() && self.scopes.has_local()
+        if self.status() == TransactionStatus::Idle
+            && self.work.is_none()
+            && self.scopes.has_local()
         {
             let message = "a local setting outside BEGIN has ended before any statement used it";
             outcome

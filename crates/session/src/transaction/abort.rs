@@ -1,27 +1,27 @@
 //! Bringing a transaction in line with an error.
 //!
 //! The results before the error are confirmed and given first. If that cannot be done, the error
-//! takes the place of the first of them, and all the rest are forgotten. An error that takes
-//! another statement's place always passes through the fate of the request.
+//! takes the place of the first of them, and all the rest are forgotten. This finds the cause and its
+//! place. What the client is then told is chosen in [`crate::failure`].
 
 use daybook_format::probe::planted;
 use daybook_projection::Script;
-use daybook_value::{Result, SqlError, SqlState};
+use daybook_value::{SqlError, SqlState};
 
 use super::{Order, Stage, Work, run};
-use crate::errors::{ends_transaction, is_transient};
-use crate::fate::Fate;
+use crate::errors::is_transient;
+use crate::failure::{Case, CommitStatus, Failure, Place};
 use crate::job::Pace;
 use crate::request::{self, Fingerprint, Part, Recorded, Repeat};
 use crate::{Call, Outcome, Permit};
 
 pub struct Aborted {
-    pub error: SqlError,
+    /// It may be another than the one that was met: an earlier statement can turn out to fail first.
+    pub cause: SqlError,
+    pub case: Case,
     /// `None` if every held result has been given.
     pub replaced: Option<Replaced>,
-    /// What an error in this one's place would hide.
-    pub fate: Fate,
-    /// For the rows that the error may quote.
+    /// For the rows that the cause may quote.
     pub permit: Option<Permit>,
 }
 
@@ -39,66 +39,89 @@ pub struct Replaced {
 }
 
 impl Work {
-    pub async fn abort(&mut self, mut error: SqlError, released: &mut Vec<Outcome>) -> Aborted {
-        let is_stored = |repeat: &Repeat| is_transient(&error) && repeat.has_just_given(&error);
-        let stored = self.repeat().is_some_and(is_stored).then(|| error.clone());
-        let mut are_true = self.steps.has_failed() && !is_transient(&error);
-        if !self.steps.has_failed() && self.may_confirm_before(&error) {
-            match self.confirm_before(&error).await {
-                Ok(()) => are_true = true,
-                Err(earlier) if !is_transient(&earlier) => (error, are_true) = (earlier, true),
-                Err(other) if !is_transient(&error) || ends_transaction(&other) => error = other,
-                Err(_) => {}
-            }
+    pub async fn abort(&mut self, met: SqlError, released: &mut Vec<Outcome>) -> Aborted {
+        let is_stored = |repeat: &Repeat| is_transient(&met) && repeat.has_just_given(&met);
+        let stored = self.repeat().is_some_and(is_stored).then(|| met.clone());
+        let (cause, are_true) = self.confirm_before(met).await;
+        let (request, permit) = (self.request_status(), self.permit_of_error());
+        let first_try = self.repeat().map(Repeat::commit_status).unwrap_or_default();
+        let cause = match are_true && self.attempts.is_fresh() {
+            true => self.release_before(cause, released).await,
+            false => cause,
+        };
+        let replaced = self.forget_held(&cause);
+        let place = match &replaced {
+            Some(replaced) if replaced.is_at_fault => Place::Outcome,
+            Some(_) if !planted("sql-stored-error-out-of-place") => Place::Held,
+            _ if stored.as_ref() == Some(&cause) => Place::Stored,
+            _ => Place::Aside,
+        };
+        let case = Case { place, commit: self.commit_status, request, first_try, is_lost: false };
+        Aborted { cause: self.settle_id(cause).await, case, replaced, permit }
+    }
+
+    /// Returns the cause that counts, and whether the held results before it are true.
+    async fn confirm_before(&mut self, met: SqlError) -> (SqlError, bool) {
+        let failure = Failure::of(&met);
+        if self.steps.has_failed() || !self.may_confirm_before(failure) {
+            return (met, self.steps.has_failed() && !failure.is_transient());
         }
-        let (fate_of_request, first_try) =
-            (self.fate_of_request(), self.repeat().map(Repeat::fate));
-        let permit = self.permit_of_error();
+        let confirmed = async {
+            if failure.is_transient() && self.run.any().is_none() {
+                self.run_again().await?;
+            }
+            self.confirm().await
+        };
+        let Err(other) = confirmed.await else { return (met, true) };
+        match Failure::of(&other) {
+            earlier if !earlier.is_transient() => (other, true),
+            later if later.ends_transaction() || !failure.is_transient() => (other, false),
+            _ => (met, false),
+        }
+    }
+
+    /// Gives as many of those true results as may leave. Returns the cause that follows them.
+    async fn release_before(&mut self, cause: SqlError, released: &mut Vec<Outcome>) -> SqlError {
         let must_replace = self.stage == Stage::OutputFailed && !self.steps.has_failed();
-        if are_true && self.attempts.is_fresh() {
-            let recorded = self.record_results(false).await;
-            let mut end = self.steps.len();
-            if must_replace || recorded.is_err() {
-                // Commands about savepoints show nothing, so they need no record.
-                let held = self.steps.held().iter().rev().skip(1).rev();
-                end = self.steps.seen()
-                    + held.take_while(|step| step.order.changes_savepoints()).count();
-            }
-            error = recorded.err().filter(|_| !is_transient(&error)).unwrap_or(error);
-            // From a savepoint, it could go on to commit rows that it has not been given.
-            let reached = self.steps.failure().map_or(end, |failure| failure.min(end));
-            if let Some(early) = self.steps.first_stamped().filter(|&it| it < reached)
-                && self.steps[early..reached].iter().any(|step| step.order.is_savepoint())
-            {
-                (end, error) = (early, run::stamp_too_early());
-            }
-            self.hand_over(released, end, false);
+        let recorded = self.record_results(false).await;
+        let mut end = self.steps.len();
+        if must_replace || recorded.is_err() {
+            // Commands about savepoints show nothing, so they need no record.
+            let held = self.steps.held().iter().rev().skip(1).rev();
+            end =
+                self.steps.seen() + held.take_while(|step| step.order.changes_savepoints()).count();
         }
+        // From a savepoint, it could go on to commit rows that it has not been given.
+        let reached = self.steps.failure().map_or(end, |failure| failure.min(end));
+        let early = self.steps.first_stamped().filter(|&early| {
+            early < reached && self.steps[early..reached].iter().any(|it| it.order.is_savepoint())
+        });
+        self.hand_over(released, early.unwrap_or(end), false);
+        match recorded {
+            _ if early.is_some() => run::stamp_too_early(),
+            Err(unrecorded) if !is_transient(&cause) => unrecorded,
+            _ => cause,
+        }
+    }
+
+    /// Drops the results that are still held, and returns the first of them.
+    fn forget_held(&mut self, cause: &SqlError) -> Option<Replaced> {
         if self.steps.iter().all(|step| !step.order.is_savepoint()) {
             self.attempts.unlock();
         }
         let is_at_fault =
-            self.steps.take_failure() == Some(self.steps.seen()) && !is_transient(&error);
+            self.steps.take_failure() == Some(self.steps.seen()) && !is_transient(cause);
         let keeps_run = !is_at_fault && self.has_lost_readers_query();
         let loses_savepoint = self.steps.holds_savepoint_command();
-        let replaced = self.steps.held().first().map(|step| Replaced {
-            call: step.order.job.call.clone(),
-            is_in_block: step.order.is_in_block,
+        let first = self.steps.held().first().map(|step| step.order.clone());
+        let replaced = first.as_ref().map(|order| Replaced {
+            call: order.job.call.clone(),
+            is_in_block: order.is_in_block,
             is_at_fault,
             loses_savepoint: loses_savepoint && !keeps_run,
             outlasts_end: keeps_run && !self.has_locks(),
         });
-        let displaces_answer =
-            replaced.is_some() && !is_at_fault && !planted("sql-stored-error-out-of-place");
-        // A repeat is given its first try's transient errors as they were, each in its own place.
-        let is_as_stored = !displaces_answer && stored.as_ref() == Some(&error);
-        let fate = if is_as_stored { self.fate } else { fate_of_request };
-        // A repeat is given the same error, so that it goes on in the same way.
-        let held = self.steps.held().first().map(|step| step.order.clone());
         let taken_back = self.request.taken_back.take().map(|order| *order);
-        let failed = held
-            .or(taken_back)
-            .filter(|it| is_transient(&error) && !it.job.settings.request_id.is_empty());
         self.request.asides.forget_after(self.steps.seen());
         self.schema_errors.forget_after(self.steps.seen());
         if is_at_fault {
@@ -114,20 +137,27 @@ impl Work {
         }
         self.steps.forget_held();
         self.forget_unseen_stream();
-        if let Some(Order { job, .. }) = &failed {
-            self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(&error)));
+        // A repeat is given the same error, so that it goes on in the same way.
+        if let Some(Order { job, .. }) = &first.or(taken_back)
+            && is_transient(cause)
+            && !job.settings.request_id.is_empty()
+        {
+            self.note_aside(Recorded::new(job, Fingerprint::of(job), Part::Aside, Err(cause)));
         }
+        replaced
+    }
+
+    /// Closes an id that another try has reserved, or frees its own after a conflict of its commit.
+    async fn settle_id(&mut self, cause: SqlError) -> SqlError {
         let was_ending = std::mem::take(&mut self.stage) == Stage::Ending;
-        if error == request::contested() {
-            error = self.close_id().await.unwrap_or(error);
-        } else if was_ending && error.code == SqlState::SERIALIZATION_FAILURE {
+        self.request.logged = None;
+        if cause == request::contested() {
+            return self.close_id().await.unwrap_or(cause);
+        }
+        if was_ending && cause.code == SqlState::SERIALIZATION_FAILURE {
             self.free_id().await;
         }
-        self.request.logged = None;
-        if let Some(first_try) = first_try.filter(|_| displaces_answer) {
-            error = first_try.qualify(error);
-        }
-        Aborted { error, replaced, fate, permit }
+        cause
     }
 
     /// Call when the error under way has no statement of its own.
@@ -171,19 +201,12 @@ impl Work {
     }
 
     /// A transient error is not kept waiting for results that nothing can come to depend on.
-    fn may_confirm_before(&self, error: &SqlError) -> bool {
-        if self.steps.held().is_empty() || self.fate != Fate::Unwritten {
+    fn may_confirm_before(&self, failure: Failure) -> bool {
+        if self.steps.held().is_empty() || self.commit_status != CommitStatus::Unwritten {
             return false;
         }
         let is_at_hand = self.attempts.is_fresh() && self.run.own().is_some();
-        let may_go_on = self.stage != Stage::Ending && !ends_transaction(error);
-        !is_transient(error) || may_go_on && (is_at_hand || self.steps.holds_savepoint_command())
-    }
-
-    async fn confirm_before(&mut self, error: &SqlError) -> Result<()> {
-        if is_transient(error) && self.run.any().is_none() {
-            self.run_again().await?;
-        }
-        self.confirm().await
+        let may_go_on = self.stage != Stage::Ending && !failure.ends_transaction();
+        !failure.is_transient() || may_go_on && (is_at_hand || self.steps.holds_savepoint_command())
     }
 }

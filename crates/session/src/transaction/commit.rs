@@ -15,7 +15,7 @@ use daybook_write::{Cause, Stamp, Stopped, commit_error, read_error, stored_hori
 use super::{Current, Intent, LARGE_BYTES, Logged, Stage, Step, Work};
 use crate::Outcome;
 use crate::caller::Cancel;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::request;
 use crate::settings::Settings;
 use crate::witness::may_quote_value;
@@ -63,7 +63,7 @@ impl Work {
         self.run.own().into_iter().for_each(prefetch_whole);
         if finish.as_ref().is_err_and(|error| error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN)
         {
-            self.fate = Fate::InDoubt;
+            self.commit_status = CommitStatus::InDoubt;
         }
         finish
     }
@@ -294,7 +294,7 @@ impl Work {
             }
             let reached = ended.map_err(|stopped| match stopped {
                 Stopped::Undone(error) if is_alone => {
-                    self.fate = Fate::Unwritten;
+                    self.commit_status = CommitStatus::Unwritten;
                     self.steps.forget_held();
                     error
                 }

@@ -40,6 +40,7 @@ use daybook_runtime::spawn_blocking;
 use daybook_value::Result;
 use daybook_write::Drawn;
 
+pub use self::abort::Aborted;
 pub use self::adding::Added;
 pub use self::binding::Binding;
 use self::current::Current;
@@ -56,7 +57,7 @@ use self::transcript::{Step, Transcript};
 use self::tries::{Logged, Try};
 use crate::TrueAt;
 use crate::caller::Caller;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::job::{Job, Pace};
 use crate::pins::Pin;
 use crate::plans::Plan;
@@ -83,7 +84,7 @@ pub struct Work {
     intent: Intent,
     stage: Stage,
     /// Invariant: once this is not `Unwritten`, no step runs again.
-    fate: Fate,
+    commit_status: CommitStatus,
     report: Report,
     /// A statement has needed a thread of its own.
     is_long: bool,
@@ -123,7 +124,7 @@ impl Work {
             settings: Arc::clone(settings),
             intent: Intent::Reads,
             stage: Stage::Open,
-            fate: Fate::Unwritten,
+            commit_status: CommitStatus::Unwritten,
             report: Report::default(),
             is_long: false,
             floor: Position::ORIGIN,
@@ -148,8 +149,8 @@ impl Work {
         self.steps.seen() > 0
     }
 
-    pub fn fate(&self) -> Fate {
-        self.fate
+    pub fn commit_status(&self) -> CommitStatus {
+        self.commit_status
     }
 
     /// The position to tell the client, if there is one that it has not been told. A read's comes

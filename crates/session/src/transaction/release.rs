@@ -7,7 +7,7 @@ use daybook_projection::Script;
 use daybook_value::Result;
 
 use super::{Step, Work, run};
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::job::Job;
 use crate::position::Basis;
 use crate::request::Repeat;
@@ -28,10 +28,10 @@ impl Work {
 
     /// Call before [`Work::hand_over`]. It cannot fail once the transaction has written.
     pub(super) async fn record_results(&mut self, has_committed: bool) -> Result<()> {
-        if self.fate == Fate::Unwritten && self.has_held_long() {
+        if self.commit_status == CommitStatus::Unwritten && self.has_held_long() {
             Box::pin(self.check_held()).await?;
         }
-        if self.fate == Fate::Unwritten && self.intent.writes() {
+        if self.commit_status == CommitStatus::Unwritten && self.intent.writes() {
             Box::pin(self.permit_counts()).await?;
         }
         let is_kept = has_committed && self.steps.iter().all(|step| step.order.scopes.is_none());
@@ -43,13 +43,13 @@ impl Work {
                 step.order.job.witness_count(matched, self.read_position());
             }
         }
-        match self.fate {
+        match self.commit_status {
             // A cancel would say that the request's id is as it was.
-            Fate::Unwritten if has_results && self.request.logged.is_some() => {
+            CommitStatus::Unwritten if has_results && self.request.logged.is_some() => {
                 self.caller.wait_to_release_uncanceled().await?;
             }
-            Fate::Unwritten if has_results => self.caller.wait_to_release().await?,
-            Fate::Unwritten => {}
+            CommitStatus::Unwritten if has_results => self.caller.wait_to_release().await?,
+            CommitStatus::Unwritten => {}
             _ => self.caller.unsent.release_unsaved(),
         }
         Ok(())
@@ -79,7 +79,8 @@ impl Work {
                 if !has_committed && !effect.stamps.is_empty() {
                     outcome.table = outcome.table.map(|it| Arc::new(it.without_rows()));
                 }
-                if let (Some(permit), Fate::Committed(position)) = (&mut outcome.permit, self.fate)
+                if let (Some(permit), CommitStatus::Committed(position)) =
+                    (&mut outcome.permit, self.commit_status)
                 {
                     permit.note_commit(position);
                 }

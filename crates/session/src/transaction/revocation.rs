@@ -13,7 +13,7 @@ use daybook_value::Result;
 
 use super::{Attempt, Step, Work};
 use crate::errors::unless_final;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::permit::{OwnChange, PROMPT_ANSWER, Permit, check_nothing_lost};
 use crate::statement::Action;
 use crate::witness::may_quote_value;
@@ -103,7 +103,7 @@ impl Work {
     }
 
     /// For an error of the held statements or of the commit. `None` if nothing has run.
-    pub(super) fn permit_of_error(&self) -> Option<Permit> {
+    pub fn permit_of_error(&self) -> Option<Permit> {
         let step = self.steps.failure().map_or(self.steps.last(), |it| self.steps.get(it));
         let job = &step.map(|it| &it.order).or(self.request.taken_back.as_deref())?.job;
         let run = self.run.any()?;
@@ -129,7 +129,9 @@ impl Work {
 
     /// What its commit has changed of the privileges or the horizon.
     pub fn own_change(&self) -> Option<Box<OwnChange>> {
-        let (run, Fate::Committed(_)) = (self.run.own()?, self.fate) else { return None };
+        let (run, CommitStatus::Committed(_)) = (self.run.own()?, self.commit_status) else {
+            return None;
+        };
         let has_own = run.catalog.version() == Position::UNCOMMITTED;
         let catalogs = has_own.then(|| [&run.committed, &run.catalog].map(Arc::clone));
         let horizon = self.own_horizon.unwrap_or_default();

@@ -10,7 +10,7 @@ use daybook_write::{FollowUp, commit_error};
 use super::run::{Attempt, Earlier};
 use super::{Current, Effect, Order, Work, perform_patiently};
 use crate::errors::is_transient;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::job::Pace;
 use crate::request;
 use crate::stream::Digest;
@@ -105,7 +105,7 @@ impl Script for Work {
                 effect.follow_up =
                     Some(Box::new(FollowUp::of_repeat(repeat.record.builds.as_deref())));
             }
-            self.fate = Fate::Committed(repeat.position);
+            self.commit_status = CommitStatus::Committed(repeat.position);
             return Ok(Finish::Held(repeat.position));
         }
         if self.drawn.deferred.is_pending() && !Box::pin(self.check_deferred()).await? {
@@ -121,7 +121,7 @@ impl Script for Work {
         self.caller.check_canceled()?;
         let finish = self.propose(self.steps.len()).await?;
         if let Finish::Committed(at) = finish {
-            self.fate = Fate::Committed(at);
+            self.commit_status = CommitStatus::Committed(at);
             self.caller.witness(Event::Commit { at });
             self.witness_speculative_reads(at);
             self.witness_mended_reads();
@@ -150,7 +150,11 @@ impl Script for Work {
 
 impl Work {
     fn next_run(&mut self, txn: Transaction) -> Result<Box<Attempt>> {
-        assert_eq!(self.fate, Fate::Unwritten, "what may have committed is never run again");
+        assert_eq!(
+            self.commit_status,
+            CommitStatus::Unwritten,
+            "what may have committed is never run again"
+        );
         self.run.spoil();
         self.caller.witness(Event::RunAgain);
         self.new_run(txn)

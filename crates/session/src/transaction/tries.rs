@@ -20,7 +20,7 @@ use super::run::Earlier;
 use super::{Order, Step, Work};
 use crate::arguments::is_about_parameter;
 use crate::caller::Cancel;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::job::Job;
 use crate::request::{self, Fingerprint, Found, Marks, Record};
 use crate::settings::Settings;
@@ -92,13 +92,13 @@ impl Work {
         self.request.reservation.is_some()
     }
 
-    /// [`Work::fate`], or else any outcome that it has recorded or is being answered from.
-    pub fn fate_of_request(&self) -> Fate {
+    /// [`Work::commit_status`], or else any outcome that it has recorded or is being answered from.
+    pub fn request_status(&self) -> CommitStatus {
         let has_ended = self.request.logged == Some(Logged::AsOutcome)
             || self.repeat().is_some_and(|repeat| repeat.has_answered);
         match has_ended && !planted("sql-canceled-request-keeps-error") {
-            true => self.fate.max(Fate::Ended),
-            false => self.fate,
+            true => self.commit_status.max(CommitStatus::Ended),
+            false => self.commit_status,
         }
     }
 

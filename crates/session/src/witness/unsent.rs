@@ -14,7 +14,7 @@ use daybook_value::{Result, SqlError};
 use daybook_write::{Cause, NextStatement};
 
 use crate::caller::{Caller, Cancel};
-use crate::{Permit, Replaces, Session};
+use crate::{Permit, Session};
 
 /// Each is the ticket of the last such record, or 0.
 #[derive(Default)]
@@ -170,7 +170,7 @@ impl Session {
     /// [`Session::clear_output`], for all output that remains, if it has no rows to check.
     pub async fn wait_for_records(&self) -> Result<()> {
         self.clear_output(&[] as &[Permit], false).await?;
-        self.note_told(Replaces::Output);
+        self.note_output_cleared();
         Ok(())
     }
 }

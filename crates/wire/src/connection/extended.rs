@@ -48,7 +48,7 @@ impl Connection {
         let mut before = None;
         if name.is_empty() {
             before = self.session.replace_statement(name, None);
-            self.held.note_replaced(name, before.clone());
+            self.out.note_replaced(name, before.clone());
         }
         self.session.check_new_statement(name, sql.len())?;
         let will_be_described = next_if(input, tag::DESCRIBE)
@@ -73,7 +73,7 @@ impl Connection {
 
     pub(super) fn replace_statement(&mut self, name: &str, statement: Option<Statement>) {
         let before = self.session.replace_statement(name, statement);
-        self.held.note_replaced(name, before);
+        self.out.note_replaced(name, before);
     }
 
     pub(super) async fn bind(&mut self, mut fields: Fields<'_>) -> Result<()> {
@@ -171,7 +171,7 @@ impl Connection {
                 self.out.signal(Signal::NoData);
                 return Ok(());
             }
-            State::Spoilt(error) => return Err(error.clone()),
+            State::Spoilt(spoilt) => return Err(self.session.take_up_error(spoilt)),
             State::Failed => return Err(portal.cannot_run()),
         };
         self.out.description(columns.as_deref(), &portal.formats);
@@ -249,7 +249,7 @@ impl Connection {
                 expected.check(&rows.layout().columns)?;
                 Box::pin(self.fetch(name, rows, &presentation.formats, limit)).await?;
             }
-            State::Spoilt(error) => return Err(error.into()),
+            State::Spoilt(spoilt) => return Err(self.session.take_up_error(&spoilt).into()),
             state @ State::Done { returned_rows: true } => {
                 portal.state = state;
                 self.out.command_complete(&Tag::counted("SELECT", 0));
@@ -265,13 +265,8 @@ impl Connection {
     /// PostgreSQL finds a statement stale at Bind, and only then does postgres.js prepare it again.
     /// Here it takes the position, which Execute chooses. So an unsent BindComplete is taken back.
     fn refuse_at_bind(&mut self, portal: &str, error: &SqlError) {
-        let start = self.out.len_bytes().saturating_sub(Signal::BYTES);
-        if is_stale(error)
-            && !self.held.has_gap_after(start)
-            && self.portals.is_newest(portal)
-            && self.out.starts_from(0).last() == Some((start, Signal::BindComplete as u8))
-        {
-            self.out.truncate(start);
+        if is_stale(error) && self.portals.is_newest(portal) {
+            self.out.take_back_signal(Signal::BindComplete);
         }
     }
 
@@ -315,7 +310,7 @@ impl Connection {
             Some(told) => told,
             None => {
                 // The client will go by a description that is still held back with its result.
-                if !self.held.is_empty() && statement.is_description_promised() {
+                if self.out.has_held() && statement.is_description_promised() {
                     Box::pin(self.session.release()).await?;
                     self.place_released();
                 }
@@ -410,7 +405,7 @@ impl Connection {
                 self.session.set_aside(&mut rows)?;
                 State::Suspended(Box::new(rows))
             }
-            Err(error) => State::Spoilt(error),
+            Err(spoilt) => State::Spoilt(spoilt),
         };
         Ok(())
     }

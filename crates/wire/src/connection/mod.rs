@@ -3,10 +3,10 @@
 mod copy;
 mod extended;
 mod hangup;
-mod held;
 mod moving;
 mod output;
 mod portals;
+mod replies;
 mod results;
 mod sending;
 mod simple;
@@ -19,16 +19,13 @@ use std::task::{Poll, Waker};
 
 use daybook_memory::{Footprint, prefetch_whole};
 use daybook_runtime::timeout_unboxed;
-use daybook_session::{
-    Call, Fate, Interrupter, Replaces, Reply, Session, Share, Then, TransactionStatus,
-};
+use daybook_session::{Call, Interrupter, Reply, Session, Share, Then};
 use daybook_value::{SqlError, SqlState};
 
 use self::copy::Copying;
 use self::hangup::{terminated, unless_terminated};
-use self::held::Held;
-use self::output::Output;
 use self::portals::Portals;
+use self::replies::{Replies, Rewind};
 use crate::Fault;
 use crate::attendance::Attendee;
 use crate::frontend::{Fields, tag, violation};
@@ -72,11 +69,8 @@ pub struct Connection {
     stream: Stream,
     session: Session,
     pub interrupter: Interrupter,
-    out: Output,
-    /// That of the last request which has ended with rows, unless it left a transaction open.
-    last_fate: Fate,
+    out: Replies,
     stall: Stall,
-    held: Held,
     /// For the message that is arriving, or that was the last to be waited for.
     message: Share,
     portals: Portals,
@@ -99,11 +93,9 @@ impl Connection {
         Self {
             stream,
             interrupter: session.interrupter(),
-            out: Output::describing_by(session.engine().clone()),
+            out: Replies::new(session.engine().clone()),
             session,
-            last_fate: Fate::default(),
             stall: Stall::default(),
-            held: Held::default(),
             message: Share::default(),
             portals: Portals::default(),
             mode: Mode::Normal,
@@ -126,10 +118,9 @@ impl Connection {
     /// which only the running of a request does.
     pub fn add_to(&self, of_turn: &mut Footprint, of_request: &mut Footprint) {
         of_turn.add(&*self.attendee);
-        self.out.add_to(of_turn);
+        self.out.add_to(of_turn, of_request);
         self.session.add_to(of_turn, of_request);
         self.portals.add_to(of_request);
-        self.held.add_to(of_request);
     }
 
     pub fn habit(&self) -> Habit {
@@ -187,7 +178,7 @@ impl Connection {
             return Ok(());
         }
         if lookahead::is_undecided(input) {
-            Box::pin(lookahead::read_on(input, &mut self.stream, self.held.first_offset())).await;
+            Box::pin(lookahead::read_on(input, &mut self.stream, self.out.first_offset())).await;
             if lookahead::is_undecided(input) && self.may_commit_early(input) {
                 // Either guess could be wrong: one loses a cursor's write, and one cuts a batch.
                 return self.receive(input).await;
@@ -244,7 +235,7 @@ impl Connection {
         self.session.make_room(&mut self.message, bytes).await.map_err(Fault::Fatal)?;
         let limit = self.session.idle_limit(matches!(self.mode, Mode::CopyingIn(_)));
         let stall_limit = self.session.stall_limit();
-        let filled = input.fill(&mut self.stream, self.held.first_offset());
+        let filled = input.fill(&mut self.stream, self.out.first_offset());
         let filled = self.session.wait_for_client(filled);
         let mut filled = pin!(async {
             let filled = async {
@@ -298,7 +289,7 @@ impl Connection {
             (Mode::CopyingIn(_), _) => return Box::pin(self.copy_in(tag, fields, input)).await,
         }
         self.is_ready = false;
-        self.session.note_told(Replaces::Statement);
+        self.session.note_statement_told();
         self.attendee.begin_wait();
         self.close_ended_portals();
         // An error at Sync is followed by ReadyForQuery at once, as after a simple query.
@@ -331,22 +322,13 @@ impl Connection {
     fn ready(&mut self) {
         self.report_parameters();
         self.close_ended_portals();
-        if self.out.has_guards() {
-            self.last_fate = match self.session.status() {
-                TransactionStatus::Idle => self.session.fate_of(Replaces::Request),
-                _ => Fate::Unwritten,
-            };
-        }
         self.session.rest();
         self.out.ready(self.session.status());
         (self.is_ready, self.is_flush_due) = (true, true);
     }
 
     fn report_parameters(&mut self) {
-        self.session.report_parameters(|name, value| {
-            self.held.note_parameter(name);
-            self.out.parameter_status(name, value);
-        });
+        self.session.report_parameters(|name, value| self.out.report(name, value));
     }
 
     /// Reports an error. If it belongs to an earlier statement, whose result was held back, the
@@ -354,7 +336,12 @@ impl Connection {
     async fn recover(&mut self, error: SqlError, input: &mut Input) {
         let (error, permits) = self.session.abort_for_output(error).await;
         self.place_released();
-        if let Some(flow) = self.held.rewind(input, &mut self.out, &mut self.session) {
+        if let Some(Rewind { flow, resume, replaced }) = self.out.rewind() {
+            input.rewind(resume);
+            for (name, before) in replaced.into_iter().rev() {
+                self.session.replace_statement(&name, before);
+            }
+            self.session.forget_reports();
             self.flow = flow;
             self.portals.close_from(0);
         }
@@ -369,7 +356,7 @@ impl Connection {
     }
 
     fn place_released(&mut self) {
-        if let Some(position) = self.held.place(self.session.take_released(), &mut self.out) {
+        if let Some(position) = self.out.confirm(self.session.take_released()) {
             self.session.note_reported(position);
         }
         if let Some(change) = self.session.take_own_change() {

@@ -25,7 +25,7 @@ impl Connection {
         let portal = self.portals.get(name)?;
         let mut rows = match mem::replace(&mut portal.state, State::Failed) {
             State::Suspended(rows) => rows,
-            State::Spoilt(error) => return Err(error),
+            State::Spoilt(spoilt) => return Err(self.session.take_up_error(&spoilt)),
             state @ State::Done { returned_rows: true } => {
                 portal.state = state;
                 let outcome = Outcome { tag: Some(Tag::counted("MOVE", 0)), ..Outcome::default() };

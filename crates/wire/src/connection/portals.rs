@@ -1,7 +1,7 @@
 //! Portals: calls that have been bound, and results that their client takes in parts.
 
 use daybook_memory::Footprint;
-use daybook_session::{Call, Claim, Expected, Permit, RowStream, Session, Statement};
+use daybook_session::{Call, Claim, Expected, Permit, RowStream, Session, Spoilt, Statement};
 use daybook_value::{Result, SqlError, SqlState, Text};
 
 use crate::frontend::Formats;
@@ -30,7 +30,7 @@ pub enum State {
     Bound(Call),
     Suspended(Box<RowStream>),
     /// It was started before its client asked, which has yet to be given this error.
-    Spoilt(SqlError),
+    Spoilt(Box<Spoilt>),
     /// Its client has had all of the result.
     Done {
         returned_rows: bool,

@@ -6,6 +6,7 @@ use daybook_session::{Column, Outcome, Reply, RowStream, Statement};
 use daybook_value::SqlError;
 
 use super::output::Output;
+use super::replies::Replies;
 use super::{Connection, Flow, SEND_BYTES, hangup};
 use crate::Fault;
 use crate::backend::Signal;
@@ -34,7 +35,7 @@ impl Presentation {
         }
     }
 
-    pub fn write(&self, outcome: &Outcome, out: &mut Output) {
+    pub fn write(&self, outcome: &Outcome, out: &mut Replies) {
         outcome.notices.iter().for_each(|notice| out.notice(notice));
         self.describe(outcome.table.as_ref().map(|table| &*table.layout.columns), out);
         outcome.permit.iter().for_each(|permit| out.guard_result(permit));
@@ -52,7 +53,7 @@ impl Presentation {
 }
 
 impl Connection {
-    /// Delivers a whole result, or leaves a gap for it.
+    /// Delivers a whole result, or leaves a slot for it.
     pub(super) async fn deliver(
         &mut self,
         reply: Reply,
@@ -64,7 +65,7 @@ impl Connection {
             Reply::Held => {
                 // An earlier statement's position must not come after this one's.
                 self.report_parameters();
-                self.held.leave_gap(presentation, &self.out, input);
+                self.out.hold(presentation, input.offset());
             }
             Reply::Done(outcome) => self.write_result(&presentation, &outcome),
             Reply::Streaming(mut rows) => {

@@ -8,14 +8,15 @@ use daybook_runtime::{first, timeout_unboxed};
 use daybook_session::{Denial, Replaces, TransactionStatus};
 use daybook_value::{SqlError, SqlState};
 use futures_util::FutureExt;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::hangup::{self, unless_terminated};
-use super::output::Withheld;
+use super::replies::{Replies, Withheld};
 use super::{Connection, Flow, HOLD_BYTES, SEND_BYTES, extended};
 use crate::Fault;
 use crate::backend::Severity;
 use crate::input::Input;
+use crate::stream::{Stall, Stream, unless_stalled};
 
 /// How long a terminated session's socket has to take the error. One that has just joined a runtime
 /// takes nothing before that one's next turn.
@@ -23,7 +24,7 @@ const LAST_WORD: Duration = Duration::from_millis(100);
 
 impl Connection {
     pub(super) fn should_send(&self, input: &Input) -> bool {
-        let kept_bytes = self.held.first_offset().map(|first| input.bytes_since(first));
+        let kept_bytes = self.out.first_offset().map(|first| input.bytes_since(first));
         let is_full = match kept_bytes {
             Some(kept_bytes) => kept_bytes + self.out.len_bytes() > HOLD_BYTES,
             None => self.out.len_bytes() > SEND_BYTES,
@@ -45,7 +46,7 @@ impl Connection {
         &mut self,
         overdue: impl Future<Output = SqlError>,
     ) -> Result<(), Fault> {
-        if !self.held.is_empty() {
+        if self.out.has_held() {
             let released = Box::pin(self.session.release_for_output());
             hangup::watch(&self.stream, &self.interrupter, pin!(released)).await?;
             self.place_released();
@@ -56,7 +57,7 @@ impl Connection {
             self.clear_span().await?;
             self.is_flush_due = false;
             self.attendee.end_wait();
-            let sent = self.out.send_span(&mut self.stream, &mut self.stall, limit);
+            let sent = send_span(&mut self.out, &mut self.stream, &mut self.stall, limit);
             let sent = unless_terminated(&self.interrupter, sent).map(Ok);
             // A client that is not reading cannot be told why.
             let sent = first(sent, overdue.as_mut().map(Err)).await?;
@@ -70,13 +71,13 @@ impl Connection {
     /// The gate. It clears the next span of the output, or else drops what may not leave and gives
     /// the error that takes its place.
     async fn clear_span(&mut self) -> Result<(), Fault> {
-        while !self.out.is_amid_span() {
+        while self.out.unsent().is_empty() {
             let (guards, follow) = self.out.next_span();
             match self.session.clear_output(guards, follow).await {
                 Ok(None) => {
                     self.out.clear_span();
                     if self.out.is_all_cleared() {
-                        self.session.note_told(Replaces::Output);
+                        self.session.note_output_cleared();
                         break;
                     }
                 }
@@ -102,12 +103,9 @@ impl Connection {
         Err(match withheld {
             Withheld::Request => {
                 self.flow = Flow::Simple;
-                Fault::Statement(self.last_fate.qualify(error))
+                Fault::Statement(self.session.error_for(error, Replaces::LastRequest))
             }
-            Withheld::More => {
-                let error = self.session.fate_of(Replaces::Output).qualify(error);
-                Fault::Fatal(self.session.unless_committed_earlier(error))
-            }
+            Withheld::More => Fault::Fatal(self.session.error_for(error, Replaces::Output)),
             _ => Fault::Statement(error),
         })
     }
@@ -115,10 +113,10 @@ impl Connection {
     /// Sends what may still leave, and then the error that ends the connection. `recorded` is the
     /// code of any refusal that has been recorded for it.
     pub(super) async fn end_with(&mut self, error: SqlError, recorded: Option<SqlState>) {
-        // Past a gap, the end of an earlier request may be lost too.
-        let replaces = if self.held.is_empty() { Replaces::Request } else { Replaces::Output };
-        let mut error = self.session.qualify(error, replaces);
-        self.held.discard(&mut self.out);
+        // Past a held result, the end of an earlier request may be lost too.
+        let replaces =
+            if self.out.rewind().is_some() { Replaces::Output } else { Replaces::Request };
+        let mut error = self.session.error_for(error, replaces);
         self.clear_last_span(&mut error).await;
         if recorded != Some(error.code) {
             self.session.witness_ending(&error);
@@ -127,12 +125,12 @@ impl Connection {
         let (limit, interrupter) = (self.session.stall_limit(), self.interrupter.clone());
         let mut said = pin!(async {
             while !self.out.is_all_cleared() {
-                self.out.send_span(&mut self.stream, &mut self.stall, limit).await?;
+                send_span(&mut self.out, &mut self.stream, &mut self.stall, limit).await?;
                 self.clear_last_span(&mut error).await;
             }
             self.out.error(Severity::Fatal, &error);
             self.out.clear_span();
-            self.out.send_span(&mut self.stream, &mut self.stall, limit).await?;
+            send_span(&mut self.out, &mut self.stream, &mut self.stall, limit).await?;
             timeout_unboxed(limit, self.stream.shutdown()).await.unwrap_or(Ok(()))
         });
         if unless_terminated(&interrupter, &mut said).await.is_none() {
@@ -144,10 +142,27 @@ impl Connection {
     /// is dropped.
     async fn clear_last_span(&mut self, error: &mut SqlError) {
         while let Err(Fault::Statement(instead) | Fault::Fatal(instead)) = self.clear_span().await {
-            *error = self.session.qualify(instead, Replaces::Output);
+            *error = self.session.error_for(instead, Replaces::Output);
             if self.out.is_all_cleared() {
                 break;
             }
         }
     }
+}
+
+/// Sends what has been cleared, and gives up on a client that takes nothing for `limit`. If this is
+/// dropped, the next call goes on from there.
+async fn send_span(
+    out: &mut Replies,
+    stream: &mut Stream,
+    stall: &mut Stall,
+    limit: Duration,
+) -> io::Result<()> {
+    while let rest @ [_, ..] = out.unsent() {
+        match unless_stalled(stream, stall, limit, |it, task| it.poll_write(task, rest)).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => out.note_sent(written),
+        }
+    }
+    unless_stalled(stream, stall, limit, AsyncWrite::poll_flush).await
 }

@@ -10,7 +10,6 @@ use daybook_value::{Result, SqlError, SqlState, Value, interrupt};
 use daybook_write::not_for_parts;
 
 use crate::errors::unless_final;
-use crate::fate::Replaces;
 use crate::parts::{Parts, Progress};
 use crate::plans::Plan;
 use crate::request::SettingsRead;
@@ -58,7 +57,7 @@ impl Session {
 
     fn check_alone(&self, then: Then) -> Result<()> {
         let is_followed = self.is_in_script && then == Then::More;
-        if self.status != TransactionStatus::Idle || self.work.is_some() || is_followed {
+        if self.status() != TransactionStatus::Idle || self.work.is_some() || is_followed {
             let message = "daybook.in_parts cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
                 .with_hint("It commits as it goes. Turn autocommit on, and send it by itself."));
@@ -99,7 +98,7 @@ impl Session {
                 Ok(()) => {
                     has_written = true;
                     parts.size_next();
-                    self.note_told(Replaces::Statement);
+                    self.note_statement_told();
                     self.renew_wait_limit();
                     self.progress_of(parts, self.position().unwrap_or(position)).await
                 }

@@ -13,7 +13,7 @@ use daybook_query::{Carried, ReadPoint};
 use daybook_value::{Result, SqlError, SqlState, Type};
 use daybook_write::DeferredModes;
 
-use super::{Freshness, Session, Standing, Then, TransactionStatus};
+use super::{EarlyCommit, Freshness, Session, Standing, Then, TransactionStatus};
 use crate::errors::needs_block;
 use crate::settings::Scopes;
 use crate::statement::Action;
@@ -31,7 +31,9 @@ impl Session {
         let mut outcome = match command {
             Command::Empty => Outcome::default(),
             Command::Vacuous(tag) => Outcome::of(tag),
-            Command::Begin { .. } | Command::Rollback { .. } if self.has_committed_early => {
+            Command::Begin { .. } | Command::Rollback { .. }
+                if self.early_commit != EarlyCommit::No =>
+            {
                 return Err(SqlError::unsupported(
                     "BEGIN or ROLLBACK between a cursor's write and the next Sync",
                 ));
@@ -112,7 +114,7 @@ impl Session {
     }
 
     async fn lock_tables(&mut self, lock: &TableLock, call: &Call) -> Result<Reply> {
-        if self.status == TransactionStatus::Idle && !self.is_in_script {
+        if self.status() == TransactionStatus::Idle && !self.is_in_script {
             return Err(needs_block("LOCK TABLE"));
         }
         self.usage.note_statement(false);
@@ -191,18 +193,18 @@ impl Session {
 
     fn begin(&mut self, tag: &'static str, is_read_only: Option<bool>) -> Result<Outcome> {
         self.set_mode(is_read_only, true)?;
-        if self.status == TransactionStatus::Open {
+        if self.status() == TransactionStatus::Open {
             let message = "there is already a transaction in progress";
             return Ok(self.warning(tag, SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.status = TransactionStatus::Open;
+        self.state.open();
         self.usage.note_block();
         self.now();
         Ok(Outcome::of(tag))
     }
 
     async fn end_block(&mut self, wants_commit: bool, chains: bool) -> Result<Outcome> {
-        let status = self.status;
+        let status = self.status();
         let commits = wants_commit && status != TransactionStatus::Failed;
         let is_undone = !commits && self.scopes.nesting.read_only_from > Some(0);
         let is_read_only = self.settings().is_read_only() && !is_undone;
@@ -225,10 +227,9 @@ impl Session {
     }
 
     async fn roll_back(&mut self, wanted_commit: bool) -> Result<()> {
-        let has_failed = self.status == TransactionStatus::Failed;
-        self.ending = Some(std::mem::replace(&mut self.status, TransactionStatus::Idle));
+        let has_failed = self.status() == TransactionStatus::Failed;
         // Drivers take the tag ROLLBACK for success, and may not have passed the first error on.
-        if let Some(doom) = self.doom.take().filter(|_| wanted_commit)
+        if let Some(doom) = self.state.begin_ending().filter(|_| wanted_commit)
             && !planted("sql-commit-hides-lost-transaction")
         {
             return Err(doom);
@@ -238,14 +239,14 @@ impl Session {
         }
         if let Some(work) = &mut self.work {
             work.give_up().await;
-            self.untold.note(work.fate_of_request());
+            self.untold.note(work.request_status());
         }
         self.end(Scopes::roll_back);
         Ok(())
     }
 
     async fn discard_all(&mut self) -> Result<Outcome> {
-        if self.status != TransactionStatus::Idle {
+        if self.status() != TransactionStatus::Idle {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }

@@ -21,7 +21,7 @@ pub use self::plain::Checkpoint;
 pub use self::shape::Shape;
 use super::{Session, Then};
 use crate::detour::without_waiting;
-use crate::fate::Fate;
+use crate::failure::CommitStatus;
 use crate::statement::Action;
 use crate::syntax::Command;
 use crate::witness::Event;
@@ -111,7 +111,7 @@ impl Session {
                 caller.owe_outcome();
                 caller.witness(Event::Commit { at });
                 caller.unsent.release_unsaved();
-                self.untold.note(Fate::Committed(at));
+                self.untold.note(CommitStatus::Committed(at));
                 self.last_write = Some(proposed.write.at(at));
                 if !planted("sql-straight-position-untold") {
                     self.positions.note(TrueAt::present(at), self.jobs);
@@ -125,7 +125,7 @@ impl Session {
             }
             Ruling::InDoubt => {
                 // The connection may end before the general path has given the error.
-                self.untold.note(Fate::InDoubt);
+                self.untold.note(CommitStatus::InDoubt);
                 (Handover::Doubt, Detour::InDoubt)
             }
         };

@@ -10,8 +10,9 @@ use crate::caller::Caller;
 use crate::position::Positions;
 use crate::session::odbc::Opening;
 use crate::session::pooled::Mark;
+use crate::session::state::{EarlyCommit, State};
 use crate::settings::{Scopes, Settings, Usage};
-use crate::{Detour, Session, TransactionStatus};
+use crate::{Detour, Session};
 
 /// All that a pass can change of a plain session, apart from what every plain session has alike.
 pub struct Checkpoint {
@@ -29,12 +30,9 @@ impl Session {
     pub fn check_plain(&self) -> Result<(), Detour> {
         let Self {
             seat,
-            status,
+            state,
             work,
             began,
-            ending,
-            doom,
-            has_lost_savepoint,
             usage,
             at_fault,
             released,
@@ -44,7 +42,7 @@ impl Session {
             has_queried,
             is_in_script,
             is_changing_hands,
-            has_committed_early,
+            early_commit,
             opening,
             has_set_row_security,
             handover,
@@ -66,16 +64,12 @@ impl Session {
             closed_from: _,
             pooling: _,
             next_review: _,
-            // It counts only with `has_committed_early`.
-            has_spent_label_early: _,
         } = self;
-        if *status != TransactionStatus::Idle {
+        if *state != State::Idle {
             return Err(Detour::Part);
         }
         let is_plain = work.is_none()
             && began.is_none()
-            && ending.is_none()
-            && doom.is_none()
             && at_fault.is_none()
             && handover.is_none()
             && released.is_empty()
@@ -83,8 +77,9 @@ impl Session {
             && scopes.are_settled()
             && *usage == Usage::default()
             && *opening == Opening::NoneYet
-            && !(*has_lost_savepoint || *is_last_held || *has_queried || *is_in_script)
-            && !(*is_changing_hands || *has_committed_early || *has_set_row_security)
+            && *early_commit == EarlyCommit::No
+            && !(*is_last_held || *has_queried || *is_in_script)
+            && !(*is_changing_hands || *has_set_row_security)
             && is_plain(&seat.0);
         if is_plain { Ok(()) } else { Err(Detour::Session) }
     }
@@ -114,7 +109,7 @@ impl Session {
         if !matches!(self.handover, Some(Handover::Doubt)) {
             self.jobs = jobs;
         }
-        (self.status, self.opening) = (TransactionStatus::Idle, Opening::NoneYet);
+        (self.state, self.opening) = (State::Idle, Opening::NoneYet);
         (self.has_queried, self.is_last_held) = (false, false);
         self.renew_barrier();
     }

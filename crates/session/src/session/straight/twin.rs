@@ -36,9 +36,9 @@ impl Session {
 
     /// What a request has left for the next, in words that can be compared with its twin's.
     pub fn describe_state(&self) -> [String; 5] {
-        let owed = (self.fate_of(Replaces::Output), self.caller().is_owed_outcome.load(Relaxed));
+        let owed = (self.untold.of(Replaces::Output), self.caller().is_owed_outcome.load(Relaxed));
         [
-            format!("{:?}", (self.status, self.began, self.jobs, self.is_last_held)),
+            format!("{:?}", (&self.state, self.began, self.jobs, self.is_last_held)),
             format!("{:?}", self.scopes),
             format!("{:?}", self.positions),
             format!("{:?}", self.last_write),

@@ -65,7 +65,6 @@ impl Connection {
         let Self {
             session,
             out,
-            held,
             portals,
             mode,
             is_flush_due,
@@ -74,7 +73,6 @@ impl Connection {
             is_ready: _,
             // These are about reading and sending, which both paths share.
             stream: _,
-            last_fate: _,
             stall: _,
             message: _,
             // The pass keeps these up, or has no use for them.
@@ -86,8 +84,8 @@ impl Connection {
         session.check_plain()?;
         let is_plain = matches!(mode, Mode::Normal)
             && !*is_flush_due
-            && out.len_bytes() + portals.count() == 0
-            && held.is_empty();
+            && out.is_empty()
+            && portals.count() == 0;
         match is_plain {
             true if *vain_passes < VAIN_PASSES || vain_passes.is_multiple_of(VAIN_PASSES) => Ok(()),
             true => Err(Detour::Habit),
