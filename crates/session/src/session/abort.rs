@@ -32,6 +32,7 @@ impl Session {
 
     /// The same, with the permits that the error needs in order to leave, if it may quote a row.
     pub async fn abort_for_output(&mut self, met: SqlError) -> (SqlError, Vec<Permit>) {
+        let met = self.abort_lookups(met).await;
         self.is_in_script = false;
         self.usage.note_error();
         let (context, person) = (self.context(), self.settings().person.clone());

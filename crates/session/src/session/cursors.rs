@@ -387,6 +387,8 @@ impl Session {
         then: Then,
         cursor: Option<u64>,
     ) -> Result<RowStream> {
+        // Its error may be set aside, and their records must not be forgotten with its own.
+        self.release_lookups().await?;
         match Box::pin(self.execute(call, then)).await? {
             Reply::Streaming(rows) => Ok(*rows),
             Reply::Done(outcome) => Ok(outcome.into()),

@@ -11,6 +11,7 @@ use crate::{Outcome, OwnChange};
 impl Session {
     /// Ends a request: commits the implicit transaction, if there is one.
     pub async fn sync(&mut self) -> Result<()> {
+        self.release_lookups().await?;
         (self.at_fault, self.error_permit) = (None, None);
         match (self.status(), &self.work) {
             (TransactionStatus::Idle, Some(_)) => Box::pin(self.commit()).await?,
@@ -29,6 +30,7 @@ impl Session {
 
     /// Makes the results that are held final, because the client is waiting for them.
     pub async fn release(&mut self) -> Result<()> {
+        self.release_lookups().await?;
         let earlier = self.released.len();
         if let Some(work) = &mut self.work {
             work.release(&mut self.released).await?;
@@ -54,6 +56,10 @@ impl Session {
 
     /// The same, with the number of any cursor that gives it in parts and ends with the transaction.
     pub async fn release_to(&mut self, cursor: Option<u64>) -> Result<Outcome> {
+        if !self.lookups.is_empty() {
+            // It has no slot, with which its position would have been reported.
+            self.positions.report_again();
+        }
         self.release().await?;
         self.work.iter_mut().zip(cursor).for_each(|(work, cursor)| work.give_in_parts(cursor));
         Ok(self.released.pop().expect("the last call was held"))

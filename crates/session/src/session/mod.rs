@@ -16,6 +16,7 @@ mod dump;
 mod early;
 mod ending;
 mod footprint;
+mod lookups;
 mod named;
 mod odbc;
 mod pooled;
@@ -87,6 +88,8 @@ pub struct Session {
     /// For the rows that the next error may quote, if those are a cursor's or a lone query's.
     error_permit: Option<Permit>,
     own_change: Option<Box<OwnChange>>,
+    lookups: lookups::Lookups,
+    /// Held results that have become final, until the connection takes them to fill their slots.
     released: Vec<Outcome>,
     /// The last statement's result has not been released.
     is_last_held: bool,
@@ -137,6 +140,7 @@ impl Session {
             at_fault: None,
             error_permit: None,
             own_change: None,
+            lookups: Default::default(),
             released: Vec::new(),
             is_last_held: false,
             baseline: scopes.baseline(),

@@ -36,6 +36,9 @@ impl Standing {
 
 impl Session {
     pub async fn execute(&mut self, call: Call, then: Then) -> Result<Reply> {
+        if !call.is_query() || call.locks_rows() {
+            self.release_lookups().await?;
+        }
         self.begin_call(&call)?;
         let reply = match call.action() {
             Action::Command(_) => Box::pin(self.command(call, then)).await?,
@@ -116,11 +119,13 @@ impl Session {
         if (call.is_write() || call.locks_rows()) && (is_past || !sets_constraints) {
             self.check_writable(is_past)?;
         }
-        if !call.is_write() && !call.locks_rows() && (is_alone || is_past) {
-            return match is_alone || self.settings().request_id.is_empty() {
-                true => Box::pin(self.read(call, point)).await,
-                false => Box::pin(self.read_in_request(call, point)).await,
-            };
+        let is_apart = !call.is_write() && !call.locks_rows() && (is_alone || is_past);
+        if is_apart && (is_alone || self.settings().request_id.is_empty()) {
+            return Box::pin(self.look_up(call, point, then)).await;
+        }
+        self.release_lookups().await?;
+        if is_apart {
+            return Box::pin(self.read_in_request(call, point)).await;
         }
         let floor = match self.work.is_none() && self.barrier.is_some() && !call.is_write() {
             true => floor.max(Box::pin(self.floor_for_records(&call)).await?),
@@ -201,6 +206,7 @@ impl Session {
         Standing { is_alone, .. }: Standing,
         past: Option<Arc<Result<Past>>>,
     ) -> (&mut Work, Order) {
+        assert!(self.lookups.is_empty(), "a transaction's results would overtake held ones");
         let is_command = matches!(call.action(), Action::Command(_));
         let (scopes, job) = (is_command.then(|| Arc::new(self.scopes.clone())), self.job(call));
         let job = Job { barrier: self.barrier.clone(), ..job };

@@ -51,6 +51,10 @@ impl Unsent {
         self.to_commit.fetch_max(self.unreleased.swap(0, Relaxed), Relaxed);
     }
 
+    pub fn has_unreleased(&self) -> bool {
+        self.unreleased.load(Relaxed) != 0
+    }
+
     /// For [`Unsent::forget_since`].
     pub fn mark(&self) -> Ticket {
         Ticket(self.unreleased.load(Relaxed))

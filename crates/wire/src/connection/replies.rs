@@ -6,10 +6,10 @@
 //!   | sent | cleared | confirmed, with any guards | held, and all that was written after it |
 //! ```
 //!
-//! - *Held.* Until it commits, a transaction may run again and give other results. So a result has
-//!   only a slot, and the replies around it are written as usual. If its statement fails on running
-//!   again, everything after the slot is forgotten, and the client's later messages are read a
-//!   second time, now in a failed transaction.
+//! - *Held.* Until it commits, a transaction may run again and give other results. A lookup is held
+//!   too, while it shares a wait for its record with the next. Such a result has only a slot, and the
+//!   replies around it are written as usual. If it turns out to have failed, everything after the
+//!   slot is forgotten, and the client's later messages are read again in a failed transaction.
 //! - *Confirmed.* The result is final and has been written. If it may show rows, it has a guard with
 //!   its permit. An error can still take its place.
 //! - *Cleared.* Its record is safe and its permit holds. It is now sure to be sent, and nothing cuts

@@ -6,6 +6,7 @@ mod endings;
 mod fuzz;
 mod labels;
 mod login;
+mod lookups;
 mod memory;
 mod pipelines;
 mod portals;

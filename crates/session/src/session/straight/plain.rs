@@ -35,6 +35,7 @@ impl Session {
             began,
             usage,
             at_fault,
+            lookups,
             released,
             is_last_held,
             scopes,
@@ -72,6 +73,7 @@ impl Session {
             && began.is_none()
             && at_fault.is_none()
             && handover.is_none()
+            && lookups.is_empty()
             && released.is_empty()
             && cursors.is_empty()
             && scopes.are_settled()
