@@ -33,6 +33,7 @@ mod detour;
 mod engine;
 mod errors;
 mod failure;
+mod fate;
 mod holdings;
 mod host;
 mod housekeeping;

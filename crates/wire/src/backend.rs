@@ -1,6 +1,7 @@
 //! Writing the messages that the server sends.
 
 use std::io;
+use std::ops::Range;
 
 use daybook_memory::Footprint;
 use daybook_session::{CancelKey, Column, Layout, Notice, Session, Tag, TransactionStatus};
@@ -41,6 +42,10 @@ pub enum Signal {
     PortalSuspended = b's',
 }
 
+impl Signal {
+    pub const BYTES: usize = 5;
+}
+
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub enum CopyDirection {
@@ -69,9 +74,8 @@ impl Messages {
         self.0.extend_from_slice(messages);
     }
 
-    /// Drops the bytes from `at` onward.
-    pub fn cut(&mut self, at: usize) {
-        self.0.truncate(at);
+    pub fn remove(&mut self, part: Range<usize>) {
+        self.0.drain(part);
     }
 
     /// Where each message starts and its tag, beginning with the one at `next`.

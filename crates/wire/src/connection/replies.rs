@@ -198,10 +198,11 @@ impl Replies {
         assert!(start >= self.cleared, "nothing that has been cleared is moved");
         let first = self.guards_before(start);
         let (bytes, guards) = &mut self.tail;
-        bytes.cut(0);
+        bytes.remove(0..bytes.len_bytes());
         bytes.extend(&self.out.bytes()[start..]);
         guards.extend(self.guards.drain(first..).rev());
-        self.out.cut(start);
+        let end = self.len_bytes();
+        self.out.remove(start..end);
     }
 
     /// Appends the next part of that tail, which lay between `from` and `to`.
@@ -259,8 +260,8 @@ impl Replies {
 
     /// Drops the last reply, if it is this signal.
     pub fn take_back_signal(&mut self, signal: Signal) {
-        let last = self.starts_from(self.cleared).last();
-        if let Some((at, _)) = last.filter(|&(_, tag)| tag == signal as u8)
+        let at = self.len_bytes().saturating_sub(Signal::BYTES);
+        if self.starts_from(self.cleared).last() == Some((at, signal as u8))
             && self.held.last().is_none_or(|slot| slot.at <= at)
         {
             self.truncate(at);
@@ -269,9 +270,9 @@ impl Replies {
 
     /// Drops the bytes from `at` onward, unless they have been cleared.
     pub fn truncate(&mut self, at: usize) {
-        let at = at.clamp(self.cleared, self.len_bytes());
-        self.guards.truncate(self.guards_before(at));
-        self.out.cut(at);
+        let dropped = at.clamp(self.cleared, self.len_bytes())..self.len_bytes();
+        self.guards.truncate(self.guards_before(dropped.start));
+        self.out.remove(dropped);
     }
 
     fn guards_before(&self, at: usize) -> usize {
