@@ -14,6 +14,7 @@ mod common;
 mod completions;
 mod demo;
 mod destroy;
+mod excuse;
 mod export;
 mod import;
 mod init;
@@ -63,6 +64,7 @@ enum Command {
     Destroy(destroy::Args),
     Member(member::Args),
     Lead(lead::Args),
+    Excuse(excuse::Args),
     Sim(sim::Args),
     Renew(renew::Args),
     Completions(completions::Args),
@@ -110,6 +112,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Destroy(args) => destroy::run(args),
         Command::Member(args) => member::run(args),
         Command::Lead(args) => lead::run(args),
+        Command::Excuse(args) => excuse::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Renew(args) => renew::run(args),
         Command::Completions(args) => completions::run(args),

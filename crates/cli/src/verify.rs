@@ -7,12 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use daybook_archive::{Keyring, Place};
 use daybook_backup::{Saved, add_archives, operators_keys};
-use daybook_cluster::Home;
+use daybook_cluster::{Home, Peer};
 use daybook_disk::{Disk, RealDisk};
 use daybook_evidence::verify::{Against, StoredRows, check_log};
 use daybook_evidence::{LogCopy, LogFolder};
 use daybook_format::Position;
 use daybook_format::protocol::cut::LoggedCut;
+use daybook_node::advice::list;
 use daybook_proof::{Checkpoint, Entries, PublicKeys, TreeFiles};
 
 use crate::common::say;
@@ -291,6 +292,12 @@ fn report_log(log: &dyn LogCopy, against: Against<'_>) -> anyhow::Result<()> {
     }
     if let Some(LoggedCut { cut, entry, .. }) = found.cut {
         say!("not checked: entries 2 to {} were destroyed by entry {entry}", cut.position());
+    }
+    for excuse in &found.excuses {
+        let excused = Vec::from_iter(excuse.excused.iter().copied().map(Peer::Log));
+        let (position, time) = (excuse.position, &excuse.time);
+        // Quoted, so that no reason can pass for another line of this report.
+        say!("  entry {position}, at {time}, excuses {}: {:?}", list(&excused), excuse.reason);
     }
     if found.compared < found.other_committed {
         say!(

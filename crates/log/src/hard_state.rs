@@ -30,11 +30,20 @@ pub struct HardState {
     /// Invariant: at most `must_hold`.
     #[serde(skip)]
     pub pledge: Option<(Term, Position)>,
+    /// Whether the disk is known to have been empty or old in this boot, and has not been confirmed
+    /// since. It takes no part in consensus, and only stops an operator from vouching for the disk.
+    #[serde(skip)]
+    pub has_forgotten: bool,
 }
 
 impl HardState {
     pub fn unconfirmed(vote: Vote, incarnation: Incarnation) -> Self {
-        Self { vote, incarnation, confirmed: false, must_hold: Default::default(), pledge: None }
+        let (must_hold, pledge) = Default::default();
+        Self { vote, incarnation, confirmed: false, must_hold, pledge, has_forgotten: false }
+    }
+
+    pub fn forgetful(vote: Vote, incarnation: Incarnation) -> Self {
+        Self { has_forgotten: true, ..Self::unconfirmed(vote, incarnation) }
     }
 }
 
@@ -53,6 +62,7 @@ impl Contents {
     fn encode(&self) -> Vec<u8> {
         match self.hard_state.pledge {
             Some(pledge) => record::encode(&(Self::PLEDGED, pledge, self)),
+            None if self.hard_state.has_forgotten => record::encode(&(self, true)),
             None => record::encode(self),
         }
     }
@@ -63,7 +73,13 @@ impl Contents {
                 contents.hard_state.pledge = Some(pledge);
                 Ok(Some(contents))
             }
-            _ => record::decode(bytes, FILE),
+            _ => match record::decode::<(Self, bool)>(bytes, FILE)? {
+                Some((mut contents, has_forgotten)) => {
+                    contents.hard_state.has_forgotten = has_forgotten;
+                    Ok(Some(contents))
+                }
+                None => record::decode(bytes, FILE),
+            },
         }
     }
 }
@@ -118,7 +134,7 @@ impl Marker {
         if self.is_lone && !has_entries {
             return Err(LogError::Forgotten { had: durable.position });
         }
-        Ok(HardState::unconfirmed(vote.max(hard_state.vote), fresh))
+        Ok(HardState::forgetful(vote.max(hard_state.vote), fresh))
     }
 
     /// Must come before any message or commit that depends on these values is seen.
@@ -140,9 +156,10 @@ mod tests {
     fn the_last_release_takes_a_marker_for_its_own_unless_it_has_a_pledge() {
         type Fifth = ((ClusterId, LogId, u128), (Vote, Incarnation, bool, (Term, Position)), Tip);
         let owner = (ClusterId([7; 16]), LogId(1), 9);
-        for pledge in [None, Some((Term(3), Position::new(40)))] {
-            let hard_state =
-                HardState { pledge, ..HardState::unconfirmed(Vote::default(), Incarnation(5)) };
+        let pledged = Some((Term(3), Position::new(40)));
+        for (pledge, has_forgotten) in [(None, false), (None, true), (pledged, false)] {
+            let plain = HardState::unconfirmed(Vote::default(), Incarnation(5));
+            let hard_state = HardState { pledge, has_forgotten, ..plain };
             let contents = Contents { owner, hard_state, durable: Tip::ORIGIN.extend(b"entry") };
             let bytes = contents.encode();
             assert_eq!(Contents::decode(&bytes).unwrap(), Some(contents));

@@ -37,6 +37,8 @@ pub struct Mending {
     others: Others,
     /// When entries last came.
     gained_at: Time,
+    /// Whether it has given up entries that it once had.
+    pub has_dropped_entries: bool,
 }
 
 #[derive(Debug)]
@@ -57,7 +59,17 @@ impl Mending {
     pub fn new(config: Config, scan: Scan, mut rng: ChaCha8Rng, now: Time) -> Self {
         let (loans, fetch) = (Loans::default(), EntryFetch::new(rng.random()));
         let others = Others::new(&config, Some(scan.last.position), now);
-        Self { config, scan, rng, loans, fetch, question: None, others, gained_at: now }
+        Self {
+            config,
+            scan,
+            rng,
+            loans,
+            fetch,
+            question: None,
+            others,
+            gained_at: now,
+            has_dropped_entries: false,
+        }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -183,6 +195,7 @@ impl Mending {
     fn give_up(&mut self, hole: Hole) {
         reached("log-hole-never-committed");
         self.scan.end_at(hole.before);
+        self.has_dropped_entries = true;
         self.end_question();
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daybook_format::excuse::ExcuseId;
 use daybook_format::pull::{Piece, Pull, WantedEntries};
 use daybook_format::{
     Batch, Hash, Incarnation, LogId, Position, ProjectionId, Term, Time, Timestamp, Tip,
@@ -117,6 +118,29 @@ pub(crate) enum Says {
         to: Incarnation,
         at: Position,
     },
+    /// The same answers from a process that holds this excuse. None does before cluster version 8.
+    ExcusedVoteReply(ExcuseId, VoteReply),
+    ExcusedAck(ExcuseId, Ack),
+}
+
+impl Says {
+    /// As a process says it that holds `excuse`.
+    pub fn under(self, excuse: Option<ExcuseId>) -> Self {
+        match (self, excuse) {
+            (Self::VoteReply(reply), Some(id)) => Self::ExcusedVoteReply(id, reply),
+            (Self::Ack(ack), Some(id)) => Self::ExcusedAck(id, ack),
+            (other, _) => other,
+        }
+    }
+
+    /// Undoes [`Says::under`].
+    pub fn split_excuse(self) -> (Self, Option<ExcuseId>) {
+        match self {
+            Self::ExcusedVoteReply(id, reply) => (Self::VoteReply(reply), Some(id)),
+            Self::ExcusedAck(id, ack) => (Self::Ack(ack), Some(id)),
+            other => (other, None),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

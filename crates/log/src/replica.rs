@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_disk::{Disk, is_damage};
+use daybook_format::excuse::Excuse;
 use daybook_format::protocol::{Leadership, Stretch};
 use daybook_format::{Incarnation, LogId, Now, Position, Tip};
 use rand::SeedableRng;
@@ -14,11 +15,12 @@ use crate::driver::Outbox;
 use crate::hard_state::Marker;
 use crate::mend::Mending;
 use crate::quarantine::Quarantine;
+use crate::raft::is_blank_under_leader;
 use crate::running::Running;
 use crate::storage::{Scan, Storage, end};
 use crate::{
-    Config, Counters, Effect, Floor, Input, LogError, MAX_REPLICAS, Measurements, Ranks, Role,
-    Status, Trouble,
+    Account, Config, Counters, Effect, ExcuseRefused, Floor, Input, LogError, MAX_REPLICAS,
+    Measurements, Ranks, Role, Status, Trouble,
 };
 
 /// One log replica. It is `Send`; one thread owns it.
@@ -143,6 +145,7 @@ impl Replica {
             leader: None,
             incarnation: None,
             confirmed: false,
+            has_forgotten: false,
             commit: Position::ORIGIN,
             durable: Position::ORIGIN,
             last: Position::ORIGIN,
@@ -173,6 +176,20 @@ impl Replica {
     /// How loosely it knows that peer's clock. It is zero if it has not read that.
     pub fn clock_round_trip(&self, peer: LogId) -> Duration {
         self.running().map(|it| it.core.clock.round_trip(peer)).unwrap_or_default()
+    }
+
+    /// For drawing up an excuse, with its hashes at `positions`. `None` while it takes no part.
+    pub fn account(&self, positions: &[Position]) -> Option<Account> {
+        self.running().map(|running| Account::of(&running.core, positions))
+    }
+
+    /// Holds the operator's excuse from the next step on, in place of any other. The cluster's
+    /// version must be 8 or later. If this replica leads while it holds it, it records it.
+    pub fn accept_excuse(&mut self, excuse: Excuse, reason: String) -> Result<(), ExcuseRefused> {
+        match &mut self.phase {
+            Phase::Running(running) => running.core.accept_excuse(excuse, reason),
+            _ => Err(ExcuseRefused::Restarted),
+        }
     }
 
     /// After [`Input::HandOver`]: whether it has passed on the leadership and finished writing.
@@ -254,6 +271,11 @@ impl Phase {
         if !mending.is_finished() {
             return Ok(Self::Mending(mending, marker));
         }
-        Ok(Self::Running(Box::new(Running::new(*mending, *marker, now)?)))
+        let has_dropped_entries = mending.has_dropped_entries;
+        let mut running = Box::new(Running::new(*mending, *marker, now)?);
+        let core = &mut running.core;
+        core.me.has_forgotten |=
+            !core.me.confirmed && (has_dropped_entries || is_blank_under_leader(core));
+        Ok(Self::Running(running))
     }
 }

@@ -42,8 +42,8 @@ impl Running {
             storage.commit_to(storage.durable().position);
         }
         let latencies = Latencies::new(&config);
-        let (clock, reach, out) = Default::default();
-        let mut core = Core { config, rng, now, storage, me, latencies, clock, reach, out };
+        let (excuse, clock, reach, out) = Default::default();
+        let mut core = Core { config, rng, now, storage, me, excuse, latencies, clock, reach, out };
         let raft = Raft::new(&mut core);
         let (feeds, parts) = Default::default();
         Ok(Self { core, raft, feeds, loans, parts, marker, disk_answers: 0 })
@@ -298,6 +298,7 @@ impl Running {
             leader: self.raft.leadership(core).leader,
             incarnation: Some(core.me.incarnation),
             confirmed: core.me.confirmed,
+            has_forgotten: core.has_forgotten(),
             commit: storage.known_commit().position,
             durable: storage.durable().position,
             last: storage.last().position,

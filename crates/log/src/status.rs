@@ -16,6 +16,8 @@ pub struct Status {
     pub incarnation: Option<Incarnation>,
     /// Whether it counts toward a majority and serves projections. If not, it is recovering.
     pub confirmed: bool,
+    /// Its disk is blank, or is known to have lost entries that it has not yet got back.
+    pub has_forgotten: bool,
     pub commit: Position,
     pub durable: Position,
     pub last: Position,
@@ -131,9 +133,9 @@ impl fmt::Display for Trouble {
             Self::NoQuorum { unconfirmed, silent, .. } => write!(
                 f,
                 "{} cannot vouch for what was on disk, so electing a leader needs a majority \
-                 without them, or every replica; start or reconnect {}. If a disk is really lost, \
-                 start its replica with an empty folder, but never do that for one that is only \
-                 out of reach",
+                 without them, or every replica; start or reconnect {}, or see whether `daybook \
+                 status` offers `daybook excuse`. If a disk is really lost, start its replica with \
+                 an empty folder, but never do that for one that is only out of reach",
                 list(unconfirmed),
                 list(silent)
             ),

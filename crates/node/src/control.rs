@@ -9,8 +9,10 @@ use daybook_cluster::frame::{self, MAX_FRAME_BYTES};
 use daybook_cluster::handshake::{self, HandshakeError, Stream};
 use daybook_cluster::{ClusterError, KeyFile, Lane, Membership, Peer, Roster};
 use daybook_destruction::{Refusal, State};
+use daybook_format::excuse::Excuse;
 use daybook_format::protocol::{Answer, Query};
 use daybook_format::{ClusterVersion, LogId, Position};
+use daybook_log::Account;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
@@ -39,6 +41,8 @@ enum Request {
     ProveArchives(Vec<String>, Position),
     HandOverNow(LogId),
     AskDestruction,
+    AskAccount(Vec<Position>),
+    Excuse(Excuse, String),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +56,7 @@ enum Outcome {
     Keys(Exposed),
     Archives(Option<Settings>, Position),
     Destruction(Box<State>),
+    Account(Account),
 }
 
 /// What [`Keyring::expose`] gives.
@@ -193,6 +198,19 @@ impl Control {
         }
     }
 
+    /// What a log replica says of its disk, with its hashes at `positions`. It needs cluster version 8.
+    pub async fn account(&mut self, positions: Vec<Position>) -> Result<Account, ControlError> {
+        match self.ask(Request::AskAccount(positions)).await? {
+            Outcome::Account(account) => Ok(account),
+            _ => Err(io::Error::from(io::ErrorKind::InvalidData).into()),
+        }
+    }
+
+    /// Has a log replica hold an excuse that vouches for it. It needs cluster version 8.
+    pub async fn excuse(&mut self, excuse: Excuse, reason: String) -> Result<(), ControlError> {
+        self.ask(Request::Excuse(excuse, reason)).await.map(drop)
+    }
+
     async fn ask(&mut self, request: Request) -> Result<Outcome, ControlError> {
         let sending = timeout(SILENCE_LIMIT, frame::send(&mut self.0, &request));
         sending.await.map_err(io::Error::from)??;
@@ -299,6 +317,25 @@ pub(crate) async fn serve(node: &Node, mut stream: Stream) {
                 Role::Projection(handle) if handle.commit_witnessed().await => Ok(Outcome::Nothing),
                 Role::Log(log) if log.owes_no_records() => Ok(Outcome::Nothing),
                 _ => Err("it could not commit the latest records of reads".into()),
+            },
+            Request::AskAccount(_) | Request::Excuse(..)
+                if node.membership.version() < ClusterVersion::EIGHTH =>
+            {
+                Err("an excuse needs cluster version 8".into())
+            }
+            Request::AskAccount(positions) => match &node.role {
+                Role::Log(log) => match log.account(&positions).await {
+                    Some(account) => Ok(Outcome::Account(account)),
+                    None => Err("it takes no part until damage to its files is mended".into()),
+                },
+                Role::Projection(_) => Err("it is not a log replica".into()),
+            },
+            Request::Excuse(excuse, reason) => match &node.role {
+                Role::Log(log) => match log.accept_excuse(excuse, reason) {
+                    Ok(()) => Ok(Outcome::Nothing),
+                    Err(refusal) => Err(refusal.to_string()),
+                },
+                Role::Projection(_) => Err("it is not a log replica".into()),
             },
             Request::HandOverNow(heir) => match &node.role {
                 Role::Log(log) => {

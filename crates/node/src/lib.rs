@@ -42,6 +42,7 @@ mod upgrade;
 pub use archiver::{Change, wrapped_for};
 pub use control::{Control, ControlError};
 pub use create::{Founder, HeldHome, create, found};
+pub use daybook_log::{Sighting, UnsafeExcuse, draw_up_excuse};
 pub use error::NodeError;
 pub use folder::{read_label, refuse_newer};
 pub use life::{Options, run};

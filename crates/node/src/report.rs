@@ -121,6 +121,12 @@ pub struct LogReport {
     /// Whether records of reads may still rely on what it held before it lost its disk or rebooted.
     #[serde(default)]
     pub doubted_witness: bool,
+    /// Whether it is known to have lost the files with those records.
+    #[serde(default)]
+    pub lost_records: bool,
+    /// Whether its disk is known to have been empty or old, and has not been confirmed since.
+    #[serde(default)]
+    pub old_disk: bool,
     /// From the leader: what is wrong with the time that entries get.
     pub clock_problem: Option<String>,
     /// From the leader: whether that stops writes.

@@ -77,9 +77,9 @@ impl ReadLog {
 
     pub(crate) async fn run(&self, witnessed: &Witnessed, projection: &Projection, task: Task) {
         match task {
-            Task::Open(opening) => {
-                transact(projection, Start::Fresh, |txn| opening.write(txn).map_err(write_error))
-                    .await;
+            Task::Open(opening, drawn) => {
+                let write = |txn: &mut Transaction| opening.write(txn, drawn).map_err(write_error);
+                transact(projection, Start::Fresh, write).await;
                 // With none, the stream is taken for abandoned.
                 let census = Census::read(&projection.view().latest()).unwrap_or_default();
                 witnessed.state.lock().agent.opened(census);

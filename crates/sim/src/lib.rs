@@ -11,6 +11,7 @@
 //! - `broken_link` cuts one link between sites, and requires all of them to serve.
 //! - `sites` tells the nodes their sites, fails whole ones, and follows the feeds and the lead.
 //! - `repairs` keeps spoiling the projections' tables, which they repair from each other.
+//! - `excuses` loses a site, reboots other replicas, and has an operator excuse the absent.
 //! - `sql` gives the projections of the last seeds their engines, and clients that send SQL.
 //! - `heal` ends each run by requiring progress from a healed majority.
 //! - `script` runs the named scenarios, under the same checks.
@@ -25,6 +26,7 @@ mod caches;
 mod campaign;
 mod check;
 mod contention;
+mod excuses;
 mod faults;
 mod heal;
 mod hiccups;
@@ -46,6 +48,7 @@ pub use archives::FIRST_ARCHIVED_SEED;
 pub use broken_link::BROKEN_LINK_SEEDS;
 pub use caches::CACHED_SEEDS;
 pub use campaign::campaign;
+pub use excuses::EXCUSED_SEEDS;
 pub use planted::{Catch, PLANTED_BUGS, first_seed_for, hunt, with_bug};
 pub use repairs::REPAIR_SEEDS;
 pub use run::{RARE_PATHS, Report, Tally, run};

@@ -25,6 +25,7 @@ pub fn first_seed_for(bug: &str) -> u64 {
     match bug.split_once('-') {
         _ if OF_CACHES.contains(&bug) => CACHED_SEEDS.start,
         Some(("witness", _)) => FIRST_WITNESSED_SEED,
+        Some(("excuse", _)) => crate::EXCUSED_SEEDS.start,
         Some(("trim", _)) => FIRST_ARCHIVED_SEED,
         Some(("link" | "silence", _)) => BROKEN_LINK_SEEDS.start,
         Some(("repair", _)) => REPAIR_SEEDS.start,

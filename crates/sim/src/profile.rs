@@ -26,6 +26,10 @@ pub enum Plot {
     BrokenLink,
     /// Bounds where the feeds and the lead go, as sites fail and return.
     Sites,
+    /// Many faults, while sites are lost and excused.
+    LostSites,
+    /// Bounds the wait after each excuse.
+    ExcuseDrill,
     Overload,
     /// No fault, and every client at a few rows.
     Contention,
@@ -216,7 +220,7 @@ impl Profile {
     }
 
     /// Many elections, among replicas that keep forgetting.
-    fn into_storm(self, rng: &mut impl Rng) -> Self {
+    pub fn into_storm(self, rng: &mut impl Rng) -> Self {
         use FaultKind::*;
         let mut faults = some_of(rng, &[Kill, PowerLoss, Pause, HandOver, MoveLead, SlowDisk], 0.4);
         faults.extend(some_of(rng, &[Isolate, Split, CutAtRandom, Clog, ClogAtRandom], 0.6));

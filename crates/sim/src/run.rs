@@ -10,6 +10,7 @@ use crate::archives::FIRST_ARCHIVED_SEED;
 use crate::broken_link::BROKEN_LINK_SEEDS;
 use crate::caches::CACHED_SEEDS;
 use crate::check::count_to;
+use crate::excuses::EXCUSED_SEEDS;
 use crate::profile::{Plot, Profile};
 use crate::repairs::REPAIR_SEEDS;
 use crate::sites::SITE_SEEDS;
@@ -70,6 +71,7 @@ pub fn run(seed: u64, verbose: bool) -> Report {
         _ if BROKEN_LINK_SEEDS.contains(&seed) => Profile::broken_link,
         _ if SITE_SEEDS.contains(&seed) => Profile::with_sites,
         _ if REPAIR_SEEDS.contains(&seed) => Profile::decaying,
+        _ if EXCUSED_SEEDS.contains(&seed) => Profile::excused,
         FIRST_ARCHIVED_SEED..FIRST_SQL_SEED => Profile::archived,
         _ if OLD_READS_SEEDS.contains(&seed) => Profile::with_old_reads,
         _ if TRIMMED_SQL_SEEDS.contains(&seed) => Profile::with_trimmed_sql,
@@ -84,12 +86,14 @@ pub fn run(seed: u64, verbose: bool) -> Report {
             Plot::Overload => return world.suffer_overload(),
             Plot::Contention => return world.suffer_contention(),
             Plot::Sql => return world.serve_sql(),
-            Plot::ManyFaults | Plot::Decay => {}
+            Plot::ExcuseDrill => return world.drill_excuses(),
+            Plot::ManyFaults | Plot::Decay | Plot::LostSites => {}
         }
         world.start_load();
         world.start_faults();
         match world.profile.plot {
             Plot::Decay => world.run_with_decay(),
+            Plot::LostSites => world.lose_sites(),
             _ => world.run_for(world.profile.duration),
         }
         world.heal_and_check();

@@ -2,8 +2,8 @@
 
 use daybook_format::Position;
 use daybook_sim::{
-    FIRST_SQL_SEED, FIRST_WITNESSED_SEED, OLD_READS_SEEDS, SCENARIOS, Tally, campaign, run,
-    run_script,
+    EXCUSED_SEEDS, FIRST_SQL_SEED, FIRST_WITNESSED_SEED, OLD_READS_SEEDS, SCENARIOS, Tally,
+    campaign, run, run_script,
 };
 
 const FIXED_SEEDS: u64 = 600;
@@ -46,7 +46,8 @@ const SELDOM_REACHED: &[&str] = &[
     "rebuild-stalled",
 ];
 const MOST_LEFT_OUT: usize = 2;
-const PINNED_SEEDS: [std::ops::Range<u64>; 2] = [770..780, 910..920];
+const PINNED_SEEDS: [std::ops::Range<u64>; 3] =
+    [770..780, 910..920, EXCUSED_SEEDS.start..EXCUSED_SEEDS.start + 10];
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
@@ -84,7 +85,9 @@ fn witnessed_seeds_log_every_answered_read_once() {
         },
     );
     let mut never = tally.never_reached();
-    never.retain(|path| path.starts_with("witness-"));
+    // Only an excuse reaches these two, and the test of its seeds requires them.
+    let of_excuses = ["witness-opening-outdated", "witness-recovery-excused"];
+    never.retain(|path| path.starts_with("witness-") && !of_excuses.contains(path));
     assert_eq!(never, [""; 0], "the faults no longer reach these");
     assert!(tally.work["record-witnessed"] > 10_000 && tally.work["barrier"] > 100, "{tally:?}");
 }

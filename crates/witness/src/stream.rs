@@ -1,5 +1,6 @@
 //! What the log holds about streams: one key for each that is open. Deleting it seals the stream.
 
+use daybook_format::excuse::Excuse;
 use daybook_format::witness::{Epoch, Life, ToWitness};
 use daybook_format::{DecodeError, KeyRange, LogId, Position, Space, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct Stream {
 pub struct Census {
     pub at: Position,
     pub open: Vec<Stream>,
+    /// The operator's latest.
+    pub excuse: Option<Excuse>,
 }
 
 impl Opening {

@@ -193,7 +193,7 @@ fn open_a_stream_that_was_born_lost_leaves_no_gap() {
         machine.lose_power();
         assert_eq!(machine.append(0, 0), None);
     }
-    let mut recovery = Collection::new(Stream { epoch: EPOCH, opening }, 0, true);
+    let mut recovery = Collection::new(Stream { epoch: EPOCH, opening }, 0, true, None);
     for (log, request) in Vec::from_iter(recovery.requests()) {
         recovery.hear(log, &machines[log.index()].hear(request).unwrap());
     }

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, Ledger, Record, Signal, until};
 
 const BOTH: &[&str] = &["proj1", "proj2"];
 
-fn copy_folder(from: &Path, to: &Path) {
+pub fn copy_folder(from: &Path, to: &Path) {
     fs::create_dir(to).unwrap();
     for file in fs::read_dir(from).unwrap().flatten() {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();

@@ -9,6 +9,7 @@ mod cosigning;
 mod crashes;
 mod cuts;
 mod evidence;
+mod excuses;
 mod files;
 mod first_release;
 mod harness;

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 
 use crate::harness::{Cluster, Signal, end_all, until};
 
-const SCHEMA: &str =
+pub const SCHEMA: &str =
     "CREATE TABLE t (k INTEGER PRIMARY KEY); CREATE VIEW looks AS TABLE daybook.reads";
 const READERS: u64 = 4;
 /// It asks for no barrier, so it shows only what has committed by itself.
@@ -16,7 +16,7 @@ const COMMITTED: &str = "AS OF TIME 'now'";
 
 /// Every read asks for a key of its own.
 #[derive(Default)]
-struct Reads {
+pub struct Reads {
     asked: RefCell<u64>,
     answered: RefCell<Vec<u64>>,
 }
@@ -29,7 +29,7 @@ impl Reads {
     }
 
     /// Reads on proj1 until `fault`, which comes once they rely on witnesses, has killed it.
-    async fn until_killed(&self, cluster: &Cluster, fault: impl Future<Output = ()>) {
+    pub async fn until_killed(&self, cluster: &Cluster, fault: impl Future<Output = ()>) {
         let clients = join_all((0..READERS).map(|_| cluster.connect("proj1"))).await;
         let reading = join_all(clients.iter().map(async |it| while self.look(it).await {}));
         let are_witnessed = async || {
@@ -48,7 +48,7 @@ impl Reads {
     }
 
     /// The last entry that holds a record, if every answered read has one. None may have two.
-    async fn logged(&self, cluster: &Cluster, clause: &str) -> Option<u64> {
+    pub async fn logged(&self, cluster: &Cluster, clause: &str) -> Option<u64> {
         let sql = format!(
             "SELECT coalesce(parameters[1], split_part(statement, '= ', 2)), entry \
              FROM daybook.reads {clause} WHERE statement LIKE 'SELECT k FROM t%' AND kind = 'read'"
@@ -65,7 +65,7 @@ impl Reads {
     }
 }
 
-async fn gaps(cluster: &Cluster) -> Vec<String> {
+pub async fn gaps(cluster: &Cluster) -> Vec<String> {
     let sql = "SELECT statement FROM daybook.readers('t', '0') WHERE certainty = 'gap'";
     cluster.sql("proj2", sql).await.rows.into_iter().flatten().flatten().collect()
 }

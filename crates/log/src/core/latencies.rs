@@ -188,13 +188,13 @@ impl Latencies {
     }
 
     /// The peers whose last ping is too recent for them to be thought gone.
-    fn live(&self, now: Time) -> impl Iterator<Item = &Heard> {
+    fn live(&self, now: Time) -> impl Iterator<Item = &Heard> + Clone {
         let heard = self.latencies.iter().filter_map(|latency| latency.heard.as_ref());
         heard.filter(move |it| now.since(it.at) < self.election_timeout(now, it.member.id))
     }
 
     /// The peers that say that this term's leader is slow.
-    pub fn complainants(&self, now: Time, term: Term) -> impl Iterator<Item = Member> {
+    pub fn complainants(&self, now: Time, term: Term) -> impl Iterator<Item = Member> + Clone {
         let complains = move |it: &&Heard| it.ping.finds_leader_slow && it.term == term;
         self.live(now).filter(complains).map(|it| it.member)
     }
@@ -330,7 +330,9 @@ impl Latencies {
                 }
             }
         }
-        let member = Member { id, incarnation, confirmed: ping.confirmed };
+        // A ping does not say what it was sent under, and only timing depends on it.
+        let excuse = core.excuse.as_ref().map(|held| held.excuse.id);
+        let member = Member { id, incarnation, confirmed: ping.confirmed, excuse };
         let heard = Heard { at: now, term, member, ping };
         (latency.heard, latency.owed) = (Some(heard), latency.owed.or(Some(heard)));
         latency.quorum_distance =

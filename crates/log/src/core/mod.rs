@@ -1,16 +1,19 @@
 //! What every role of a running replica shares, and the quorum rule.
 
 mod clock;
+mod excuse;
 mod latencies;
 mod preference;
 mod reach;
 mod samples;
 
+use daybook_format::excuse::ExcuseId;
 use daybook_format::probe::planted;
 use daybook_format::{Incarnation, LogId, Now, Position, Term, Timestamp};
 use rand_chacha::ChaCha8Rng;
 
 pub use clock::DRIFT_DIVISOR;
+pub use excuse::HeldExcuse;
 pub use latencies::{Latencies, is_clearly_slower};
 pub use preference::{Preference, Ranks};
 
@@ -27,6 +30,7 @@ pub struct Core {
     pub now: Now,
     pub storage: Storage,
     pub me: HardState,
+    pub excuse: Option<HeldExcuse>,
     pub latencies: Latencies,
     pub clock: clock::Clock,
     pub reach: reach::Reach,
@@ -39,6 +43,8 @@ pub struct Member {
     pub id: LogId,
     pub incarnation: Incarnation,
     pub confirmed: bool,
+    /// The one that it held.
+    pub excuse: Option<ExcuseId>,
 }
 
 /// Whether a planted bug takes incarnations out of the protocol.
@@ -56,6 +62,7 @@ impl Core {
             id: self.config.id,
             incarnation: self.me.incarnation,
             confirmed: self.me.confirmed,
+            excuse: self.excuse_id(),
         }
     }
 
@@ -73,6 +80,7 @@ impl Core {
     }
 
     pub fn say(&mut self, to: LogId, says: Says) {
+        let says = says.under(self.excuse_id());
         self.out
             .peer(to, Message::Raft { term: self.term(), incarnation: self.me.incarnation, says });
     }
@@ -103,13 +111,14 @@ impl Core {
     }
 
     /// A majority that counts, or every replica. `members` has each at most once.
-    pub fn is_quorum(&self, members: impl Iterator<Item = Member>) -> bool {
-        let (mut present, mut counted) = (0, 0);
-        for member in members {
-            counted += usize::from(self.counts(member));
-            present += usize::from(!self.has_retired(member.id, member.incarnation));
-        }
-        counted >= self.config.majority() || present == self.config.replicas
+    pub fn is_quorum(&self, members: impl Iterator<Item = Member> + Clone) -> bool {
+        members.clone().filter(|&it| self.counts(it)).count() >= self.config.majority()
+            || self.is_everyone(members.filter(|it| !self.has_retired(it.id, it.incarnation)))
+    }
+
+    /// Every replica, or every one that the operator has not excused.
+    pub fn is_everyone(&self, members: impl Iterator<Item = Member> + Clone) -> bool {
+        members.clone().count() == self.config.replicas || self.has_all_vouched(members)
     }
 
     /// Confirms this replica if it may be, given that its disk has the leader's log up to `held`.
@@ -120,6 +129,7 @@ impl Core {
         let is_named = named_at.is_some_and(|at| at <= self.storage.commit().min(held));
         let holds = term == self.term() && held >= incarnations_at;
         self.me.confirmed |= is_named && holds;
+        self.me.has_forgotten &= !self.me.confirmed;
         self.me.pledge.take_if(|_| holds);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use daybook_format::excuse::ExcuseId;
 use daybook_format::probe::{planted, reached};
 use daybook_format::{Incarnation, LogId, Position, Term, Time};
 use rand::Rng;
@@ -248,6 +249,7 @@ impl Election {
         from: Candidate,
         is_current: bool,
         reply: VoteReply,
+        excuse: Option<ExcuseId>,
     ) {
         // A reply counts only for the question that it answers. A pre-vote is not a vote, and an
         // earlier pre-vote's grant may date from before the leader was heard again.
@@ -265,7 +267,7 @@ impl Election {
                 .filter(|_| reply.confirmed)
                 .unwrap_or(incarnation);
         }
-        let member = Member { id, incarnation, confirmed: reply.confirmed };
+        let member = Member { id, incarnation, confirmed: reply.confirmed, excuse };
         // No ping may have arrived yet, and a leader must not rely on its own clock alone.
         core.clock.hear(id, reply.clock, tally.began, core.now.time);
         tally.voters.insert(id, Voter { member, granted: reply.granted, disk: reply.disk });

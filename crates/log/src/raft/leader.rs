@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use daybook_format::excuse::ExcuseId;
 use daybook_format::poll::{Footprint, LeaderReport, MAX_FOOTPRINTS};
 use daybook_format::probe::{planted, reached};
 use daybook_format::protocol::{FromLog, Leadership, ToLog};
@@ -12,7 +13,7 @@ use super::election::Voter;
 use super::handover::Handover;
 use super::progress::{Notice, Progress, Report};
 use crate::ClientId;
-use crate::core::{Core, Latencies, Member};
+use crate::core::{Core, HeldExcuse, Latencies, Member};
 use crate::message::{Ack, Says};
 use crate::serve::{Appender, KeyTable, Sequencer};
 
@@ -39,9 +40,12 @@ pub struct Leader {
     first: Position,
     /// Whether its commit point is known to hold all that earlier terms have committed, or ever will.
     is_informed: bool,
-    /// The last incarnation entry, and the first round to announce it.
+    /// The last incarnation entry.
     incarnations_at: Position,
-    incarnations_round: u64,
+    /// The first round that was sent once a majority held it.
+    held_round: Option<u64>,
+    /// The last excuse that it has recorded, and where.
+    excuse: Option<(ExcuseId, Position)>,
     /// When to ask for pledges, if they are needed.
     pledges_due: Time,
     /// What happens now is announced in this round or a later one.
@@ -89,7 +93,8 @@ impl Leader {
             first: last.next(),
             is_informed: false,
             incarnations_at: last.next(),
-            incarnations_round: 1,
+            held_round: None,
+            excuse: None,
             pledges_due: now,
             round: 1,
             is_round_sent: false,
@@ -139,6 +144,7 @@ impl Leader {
     }
 
     /// Names every replica: as it has answered in this term, or else as it was named before.
+    /// The same entry records an excuse that this leader has not recorded yet.
     fn append_incarnations(&mut self, core: &mut Core) {
         let name = |id| {
             let answered = self.reports(core).find(|report| report.member.id == id);
@@ -148,9 +154,22 @@ impl Leader {
         };
         let names = (0..core.config.replicas as u8).map(LogId).map(name).collect();
         self.date(core);
-        self.incarnations_at = self.appender.append(core, Kind::Incarnations(names), Body::EMPTY);
-        self.incarnations_round = self.fresh_round();
+        core.end_excuse_if_replaced(self.reports(core).map(|report| report.member));
+        let (position, mut body) = (core.storage.last().position.next(), Body::EMPTY.to_vec());
+        if let Some(HeldExcuse { excuse, reason }) = self.unrecorded_excuse(core) {
+            reached("log-excuse-recorded");
+            (self.excuse, body) = (Some((excuse.id, position)), excuse.body(position, reason));
+            self.sequencer.note_own_writes(position, &body);
+        }
+        self.incarnations_at = self.appender.append(core, Kind::Incarnations(names), &body);
+        self.held_round = None;
+        self.fresh_round();
         core.me.must_hold = (core.term(), self.incarnations_at);
+    }
+
+    fn unrecorded_excuse<'a>(&self, core: &'a Core) -> Option<&'a HeldExcuse> {
+        let is_new = |it: &&HeldExcuse| self.excuse.is_none_or(|(id, _)| id != it.excuse.id);
+        core.usable_excuse().filter(|it| is_new(it) && !planted("excuse-not-recorded"))
     }
 
     /// The followers that have answered, and this replica.
@@ -181,17 +200,18 @@ impl Leader {
     }
 
     fn has_quorum(&self, core: &Core, test: impl Fn(&Report) -> bool) -> bool {
-        core.is_quorum(self.reports(core).filter(test).map(|report| report.member))
+        core.is_quorum(self.reports(core).filter(&test).map(|report| report.member))
     }
 
-    pub fn take_ack(&mut self, core: &mut Core, id: LogId, incarnation: Incarnation, ack: Ack) {
+    pub fn take_ack(&mut self, core: &mut Core, member: Member, ack: Ack) {
+        let Member { id, incarnation, .. } = member;
         if ack.is_blank && !self.may_fill(core, (id, incarnation)) {
             return;
         }
         let Some(follower) = self.followers.iter_mut().find(|follower| follower.id == id) else {
             return;
         };
-        follower.take_ack(core, Member { id, incarnation, confirmed: ack.confirmed }, &ack);
+        follower.take_ack(core, member, &ack);
         let answered = follower.report.map(|report| report.member.incarnation);
         if answered.is_some() && answered != core.storage.incarnations.current(id) {
             reached("log-incarnation-named");
@@ -256,6 +276,9 @@ impl Leader {
 
     /// Commits, answers and sends. Returns whether to go on leading.
     pub fn advance(&mut self, core: &mut Core, is_retiring: bool) -> bool {
+        if self.unrecorded_excuse(core).is_some() {
+            self.append_incarnations(core);
+        }
         self.advance_commit(core);
         self.learn_inherited_commit(core);
         self.close_batch_if_due(core);
@@ -326,15 +349,23 @@ impl Leader {
     /// everything before that entry commits with it.
     fn advance_commit(&mut self, core: &mut Core) {
         let first = if planted("commit-old-term") { Position::ORIGIN } else { self.first };
-        let least = first.max(core.storage.commit().next());
+        // So nothing commits by an excuse unless its record does.
+        let recorded_at = self.excuse.map(|(_, position)| position).unwrap_or_default();
+        let least = first.max(recorded_at).max(core.storage.commit().next());
         let held = self.reports(core).map(|report| report.durable).filter(|&it| it >= least);
         let commit = held.filter(|&it| self.has_quorum(core, |report| report.durable >= it)).max();
         core.storage.commit_to(commit.unwrap_or_default());
         if core.storage.commit() >= self.incarnations_at {
             return;
         }
+        if !self.are_incarnations_held(core) {
+            self.held_round = None;
+            return;
+        }
+        let held_round = self.held_round.unwrap_or_else(|| self.fresh_round());
+        self.held_round = Some(held_round);
         self.ask_for_pledges(core);
-        if self.are_incarnations_assured(core) {
+        if self.are_incarnations_assured(core, held_round) {
             reached("log-roster-committed-by-answers");
             core.storage.commit_to(self.incarnations_at);
         }
@@ -357,12 +388,14 @@ impl Leader {
     /// majority must hold it, and no quorum may be left that could elect a log without it. So either
     /// a quorum holds it or is pledged to it, or all the rest have promised, by answering while
     /// unconfirmed, not to count until they hold it.
-    fn are_incarnations_assured(&self, core: &Core) -> bool {
+    ///
+    /// Such an answer must be later than the majority's. An excuse lets the unconfirmed count, so an
+    /// earlier one could be from a replica that has since helped to elect another leader.
+    fn are_incarnations_assured(&self, core: &Core, held_round: u64) -> bool {
         let backs = |it: &Report| self.backs_incarnations(it);
-        let abstains = |it: &Report| !it.member.confirmed && it.round >= self.incarnations_round;
+        let abstains = |it: &Report| !it.member.confirmed && it.round >= held_round;
         let bound = self.reports(core).filter(|it| backs(it) || abstains(it));
-        self.are_incarnations_held(core)
-            && (self.has_quorum(core, backs) || bound.count() == core.config.replicas)
+        self.has_quorum(core, backs) || core.is_everyone(bound.map(|it| it.member))
     }
 
     fn are_incarnations_held(&self, core: &Core) -> bool {
@@ -377,7 +410,7 @@ impl Leader {
     /// Not before a majority holds the entry. It could then be lost with one disk, and those who
     /// were pledged to it would never vote again.
     fn ask_for_pledges(&mut self, core: &mut Core) {
-        if core.now.time < self.pledges_due || !self.are_incarnations_held(core) {
+        if core.now.time < self.pledges_due {
             return;
         }
         self.pledges_due = core.now.time + core.config.timing.heartbeat;

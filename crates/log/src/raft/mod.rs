@@ -33,9 +33,10 @@ use daybook_format::protocol::Leadership;
 use daybook_format::{Incarnation, LogId, Position, Term, Time};
 use rand::Rng;
 
+pub use election::is_blank_under_leader;
 pub use leader::Leader;
 
-use crate::core::{Core, Latencies, ignores_incarnations, is_clearly_slower};
+use crate::core::{Core, Latencies, Member, ignores_incarnations, is_clearly_slower};
 use crate::hard_state::HardState;
 use crate::message::{Holding, Ping, Says};
 use crate::serve::{Bequest, KeyTable};
@@ -142,6 +143,7 @@ impl Raft {
         incarnation: Incarnation,
         says: Says,
     ) -> Result<(), LogError> {
+        let (says, excuse) = says.split_excuse();
         // Pings only measure, and pass between all replicas whatever their terms. So their terms
         // are not adopted: only a vote or a leader ends a term.
         if let Says::Ping(ping) = says {
@@ -176,7 +178,7 @@ impl Raft {
                 }
             }
             Says::VoteReply(reply) => {
-                self.election.take_reply(core, (from, incarnation), is_current, reply)
+                self.election.take_reply(core, (from, incarnation), is_current, reply, excuse)
             }
             Says::Retired(retired) if retired == core.me.incarnation => self.redraw(core),
             // A deposed leader must not be acknowledged, or it could commit over its successor.
@@ -192,13 +194,15 @@ impl Raft {
                 if append.batch_bytes > 2 * core.config.sizes.message_bytes {
                     core.latencies.expect_large_entry(core.now.time);
                 }
+                core.end_excuse_unless_for((from, incarnation));
                 self.slowness.hear_append(core, &append);
                 self.election.hear_message(core, from, append.sent, append.piece.len_bytes());
                 self.follower.receive(core, (from, incarnation), append)?;
             }
             Says::Ack(ack) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.take_ack(core, from, incarnation, ack);
+                    let confirmed = ack.confirmed;
+                    leader.take_ack(core, Member { id: from, incarnation, confirmed, excuse }, ack);
                 }
             }
             Says::AskPledge(at) if core.me.must_hold == (term, at) => {
@@ -240,6 +244,8 @@ impl Raft {
             | Says::InTheWay(_)
             | Says::AskPledge(_)
             | Says::Outdated
+            | Says::ExcusedVoteReply(..)
+            | Says::ExcusedAck(..)
             | Says::Floor(_)
             | Says::Ping(_) => {}
         }
@@ -379,7 +385,9 @@ impl Raft {
     fn redraw(&mut self, core: &mut Core) {
         reached("log-incarnation-redrawn");
         self.resign(core);
-        core.me = HardState::unconfirmed(core.me.vote, Incarnation(core.rng.random()));
+        // It lacks whatever the process that replaced it has acknowledged.
+        core.me = HardState::forgetful(core.me.vote, Incarnation(core.rng.random()));
+        core.excuse = None;
         self.follower = Follower::default();
         self.election.enter_term(core);
     }
@@ -402,6 +410,7 @@ impl Raft {
         if self.leader.as_mut().is_some_and(|leader| !leader.advance(core, self.is_retiring)) {
             self.resign(core);
         }
+        core.end_spent_excuse();
         Latencies::ping_if_due(core, self.leader.is_some(), self.slowness.is_complaining());
         self.observed.advance(core, self.leader.is_some());
     }

@@ -97,6 +97,7 @@ impl Progress {
             // is only an older message. Another incarnation starts from what it says.
             Some(old) if old.member.incarnation == member.incarnation => {
                 report.member.confirmed |= old.member.confirmed;
+                report.member.excuse = member.excuse.or(old.member.excuse);
                 (report.round, report.durable) = (round.max(old.round), durable.max(old.durable));
                 (report.stored, report.pledged) = (stored.max(old.stored), old.pledged);
             }

@@ -124,6 +124,13 @@ impl Sequencer {
         self.certifier.is_unchanged(storage, footprint)
     }
 
+    /// Call when the leader has appended an entry of its own that writes keys, as readers rely on this.
+    pub fn note_own_writes(&mut self, position: Position, body: &[u8]) {
+        let mut writes = Vec::new();
+        WriteAt::index(body, &mut writes).expect("the leader's own body decodes");
+        self.certifier.record(position, body, &writes);
+    }
+
     pub fn bequeath(&self, core: &Core) -> Vec<Bequest> {
         let by_link: BTreeMap<_, _> =
             self.processes.iter().map(|(&process, &(_, link))| (link, process)).collect();

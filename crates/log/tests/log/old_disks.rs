@@ -5,7 +5,7 @@ use daybook_log::{Sizes, Trouble};
 
 use crate::cluster::Cluster;
 
-fn stays_leaderless(cluster: &mut Cluster, among: &[usize]) {
+pub fn stays_leaderless(cluster: &mut Cluster, among: &[usize]) {
     for _ in 0..3000 {
         cluster.run(1);
         assert!(cluster.leader().is_none_or(|leader| !among.contains(&leader)));

@@ -22,6 +22,8 @@ enum Step {
     Pledge { leader: Process, pledger: Process },
     Commit(Process),
     Reboot(Process),
+    RebootAll,
+    Excuse { absent: u8, meets_double: bool },
     LoseVote(Process),
     Forget { id: Process, kept: Position },
     Double { id: Process, kept: Position },
@@ -36,6 +38,8 @@ struct Budget {
     writes: u8,
     pledges: u8,
     reboots: u8,
+    power_cuts: u8,
+    excuses: u8,
     lost_votes: u8,
     lost_disks: u8,
     doubles: u8,
@@ -50,6 +54,7 @@ enum Start {
     Led,
     LedByFullDisk,
     Installed,
+    TwoLeaders,
 }
 
 struct Bounded<const N: usize>(Rule, Budget);
@@ -63,12 +68,18 @@ impl<const N: usize> Model for Bounded<N> {
             Start::Led => Cluster::new(),
             Start::LedByFullDisk => Cluster::with_full_leader(),
             Start::Installed => Cluster::installed(),
+            Start::TwoLeaders => Cluster::with_two_leaders(),
         };
         vec![(cluster, self.1)]
     }
 
     fn actions(&self, (cluster, left): &Self::State, steps: &mut Vec<Step>) {
         steps.extend(cluster.order.map(|_| Step::TakeOver));
+        steps.extend((left.power_cuts > 0).then_some(Step::RebootAll));
+        let is_minority = |absent: &u8| absent.count_ones() as usize <= N / 2;
+        for absent in (1..1 << N).filter(|it| left.excuses > 0 && is_minority(it)) {
+            steps.extend([false, true].map(|meets_double| Step::Excuse { absent, meets_double }));
+        }
         for (id, replica) in cluster.replicas.iter().enumerate() {
             let (others, lengths) =
                 ((0..cluster.replicas.len()).filter(|&it| it != id), 0..=replica.last());
@@ -125,12 +136,15 @@ impl<const N: usize> Model for Bounded<N> {
             Step::Append { leader, follower, last, tells_commit } => {
                 it.append(rule, leader, follower, last, tells_commit)
             }
-            Step::Name(id) => it.name(id),
+            Step::Name(id) => it.name(rule, id),
             Step::Pledge { leader, pledger } => {
                 spend(&mut left.pledges).and_then(|()| it.pledge(rule, leader, pledger))
             }
             Step::Commit(id) => it.commit(rule, id),
             Step::Reboot(id) => spend(&mut left.reboots).map(|()| it.reboot(id)),
+            Step::RebootAll => spend(&mut left.power_cuts).map(|()| it.reboot_all()),
+            Step::Excuse { absent, meets_double } => spend(&mut left.excuses)
+                .and_then(|()| it.excuse(rule, left.excuses, absent, meets_double)),
             Step::LoseVote(id) => spend(&mut left.lost_votes).map(|()| it.lose_vote(rule, id)),
             Step::Forget { id, kept } => {
                 spend(&mut left.lost_disks).and_then(|()| it.forget(id, kept))
@@ -200,6 +214,8 @@ const NONE: Budget = Budget {
     writes: 1,
     pledges: 0,
     reboots: 0,
+    power_cuts: 0,
+    excuses: 0,
     lost_votes: 0,
     lost_disks: 0,
     doubles: 0,
@@ -220,6 +236,13 @@ const FIVE: Budget = Budget { elections: 1, writes: 0, pledges: 2, successors_ac
 const FIVE_REBOOTED: Budget = Budget { reboots: 1, ..FIVE };
 const FIVE_DOUBLED: Budget = Budget { doubles: 1, ..FIVE };
 const FIVE_WITH_TWO_FAULTS: Budget = Budget { lost_disks: 1, ..FIVE_DOUBLED };
+const EXCUSED: Budget = Budget { excuses: 1, ..REBOOTS };
+const EXCUSED_TWICE: Budget = Budget { elections: 2, power_cuts: 1, excuses: 2, writes: 0, ..NONE };
+const EXCUSED_AND_DOUBLED: Budget = Budget { excuses: 1, reboots: 1, writes: 0, ..DOUBLED };
+const EXCUSED_WITH_LOST_VOTE: Budget =
+    Budget { elections: 2, excuses: 1, lost_votes: 1, writes: 0, ..NONE };
+const FIVE_EXCUSED: Budget = Budget { excuses: 1, lost_disks: 1, writes: 1, pledges: 0, ..FIVE };
+const EXCUSED_RIVALS: Budget = Budget { excuses: 1, writes: 0, start: Start::TwoLeaders, ..NONE };
 
 #[test]
 fn no_state_within_the_bounds_breaks_a_property() {
@@ -285,11 +308,62 @@ fn each_mistake_in_pledges_is_found_among_five() {
 }
 
 #[test]
+fn a_true_excuse_breaks_no_property() {
+    for budget in [EXCUSED, EXCUSED_TWICE, EXCUSED_AND_DOUBLED, EXCUSED_WITH_LOST_VOTE] {
+        assert_eq!(counterexample::<3>(Rule::Real, budget), None);
+    }
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn a_true_excuse_breaks_no_property_within_wider_bounds() {
+    assert_eq!(counterexample::<5>(Rule::Real, FIVE_EXCUSED), None);
+    assert_eq!(counterexample::<3>(Rule::Real, Budget { excuses: 1, writes: 0, ..RIVALS }), None);
+    for more in [Budget { reboots: 2, ..EXCUSED }, Budget { power_cuts: 1, reboots: 0, ..EXCUSED }]
+    {
+        assert_eq!(counterexample::<3>(Rule::Real, Budget { writes: 0, ..more }), None);
+    }
+}
+
+#[test]
+fn each_mistake_in_excuses_is_found() {
+    for (rule, budget) in [
+        (Rule::ExcuseNamesSeats, EXCUSED),
+        (Rule::FalseExcuse, EXCUSED),
+        (Rule::ExcuseOutlastsReturn, EXCUSED_AND_DOUBLED),
+        (Rule::ExcuseOutlastsReplacement, EXCUSED_AND_DOUBLED),
+        (Rule::AbstainBeforeMajority, EXCUSED),
+        (Rule::TermFromLog, EXCUSED_WITH_LOST_VOTE),
+    ] {
+        let found = counterexample::<3>(rule, budget);
+        println!("{rule:?}: {}", found.unwrap_or_else(|| panic!("{rule:?} broke nothing")));
+    }
+}
+
+#[test]
+fn an_excuse_that_counts_old_answers_is_found_among_five() {
+    let found = counterexample::<5>(Rule::ExcuseCountsOldAnswers, EXCUSED_RIVALS);
+    println!("{}", found.expect("the rule is unsafe"));
+    assert_eq!(counterexample::<5>(Rule::Real, EXCUSED_RIVALS), None);
+}
+
+#[test]
+fn no_random_run_of_five_with_excuses_breaks_a_property() {
+    let many = Budget { elections: 3, pledges: 9, excuses: 3, lost_disks: 2, doubles: 1, ..NONE };
+    for budget in [Budget { reboots: 3, ..many }, Budget { power_cuts: 1, reboots: 1, ..many }] {
+        assert_eq!((0..runs()).find_map(|seed| walk(&Bounded(Rule::Real, budget), seed)), None);
+    }
+}
+
+fn runs() -> u64 {
+    std::env::var("LOG_MODEL_RUNS").map_or(20_000, |it| it.parse().unwrap())
+}
+
+#[test]
 fn no_random_run_of_five_breaks_a_property() {
-    let runs = std::env::var("LOG_MODEL_RUNS").map_or(20_000, |it| it.parse().unwrap());
     let many = Budget { elections: 3, pledges: 9, reboots: 1, lost_disks: 2, doubles: 1, ..NONE };
     for budget in [many, Budget { reboots: 3, doubles: 0, start: Start::LedByFullDisk, ..many }] {
-        assert_eq!((0..runs).find_map(|seed| walk(&Bounded(Rule::Real, budget), seed)), None);
+        assert_eq!((0..runs()).find_map(|seed| walk(&Bounded(Rule::Real, budget), seed)), None);
     }
 }
 
@@ -301,6 +375,8 @@ fn walk(model: &Bounded<5>, seed: u64) -> Option<String> {
     let is_full: [bool; 8] = rng.random();
     let weight = |step: &Step| match *step {
         Step::Reboot(_) | Step::Forget { .. } | Step::Double { .. } => fault / 4.0,
+        Step::RebootAll => fault,
+        Step::Excuse { .. } => election / 16.0,
         Step::Stand(_) => election / 4.0,
         Step::Append { follower, last, .. } if is_full[follower] && last > 1 => silence / 8.0,
         Step::Append { .. } | Step::Write(_) => 1.0,

@@ -1,4 +1,4 @@
-//! The old-disk rule and the handover, as a state machine of `N` replicas.
+//! The old-disk rule, the handover and the operator's excuse, as a state machine of `N` replicas.
 //!
 //! A request and its answer are one step, but the answer then stays in its tally for any length of
 //! time, whatever becomes of the replica that gave it. That covers late votes and acknowledgements
@@ -46,6 +46,26 @@ pub enum Rule {
     PledgerStands,
     /// A replica without its `vote` goes on from the term of its last entry.
     TermFromLog,
+    /// An excuse lets any process answer for a replica that it vouches for.
+    ExcuseNamesSeats,
+    /// It names incarnations, but the answers that they gave before it count too.
+    ExcuseCountsOldAnswers,
+    /// The operator vouches for old disks.
+    FalseExcuse,
+    /// A replica keeps an excuse while it follows a leader that the excuse does not vouch for.
+    ExcuseOutlastsReturn,
+    /// A leader keeps an excuse when it names another process in place of one that is vouched for.
+    ExcuseOutlastsReplacement,
+    /// An unconfirmed replica's answer helps to commit an entry that no majority held when it was given.
+    AbstainBeforeMajority,
+}
+
+/// The operator's statement that some replicas may stand for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Excuse<const N: usize> {
+    number: u8,
+    /// `None` for an excused replica.
+    vouched: [Option<Incarnation>; N],
 }
 
 /// Every entry names an incarnation of each replica. A client's repeats the names before it.
@@ -64,7 +84,11 @@ struct Answer {
     promised: Position,
     /// The entry of this term that it is pledged to.
     pledged: Position,
+    /// The incarnation entry that it lacked while it was unconfirmed, and a majority held it.
+    abstained: Position,
     is_founder: bool,
+    /// The number of the excuse that it had.
+    excuse: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -95,6 +119,8 @@ pub struct Replica<const N: usize> {
     answers: [Option<Answer>; N],
     /// It has lost entries or votes, and has not been confirmed since.
     pub is_forgetful: bool,
+    /// Kept only in the process's memory.
+    excuse: Option<Excuse<N>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -131,6 +157,7 @@ impl<const N: usize> Replica<N> {
     /// At worst its process restarts, with only what it has synced.
     fn step_down(&mut self) {
         self.log.truncate(self.synced().into());
+        self.excuse.take_if(|_| self.is_full_leader);
         (self.role, self.answers, self.is_full_leader) = (Role::Follower, [None; N], false);
     }
 
@@ -155,7 +182,8 @@ impl<const N: usize> Replica<N> {
         let (incarnation, confirmed, is_founder) =
             (self.incarnation, self.confirmed, self.is_founder);
         let pledged = if self.pledge.0 == self.term { self.pledge.1 } else { 0 };
-        Answer { incarnation, confirmed, held, promised, pledged, is_founder }
+        let excuse = self.excuse.map(|it| it.number);
+        Answer { incarnation, confirmed, held, promised, pledged, abstained: 0, is_founder, excuse }
     }
 
     /// How many of the votes that it has come from disks that are not blank.
@@ -176,17 +204,36 @@ impl<const N: usize> Replica<N> {
     /// The answers that it has, with its own.
     fn tally(&self) -> impl Iterator<Item = (Id, Answer)> + Clone + use<N> {
         let mut answers = self.answers;
-        answers[self.id] = Some(self.answer(self.synced(), self.last()));
+        let abstained = if self.confirmed { 0 } else { self.last() };
+        answers[self.id] = Some(Answer { abstained, ..self.answer(self.synced(), self.last()) });
         (0..N).filter_map(move |id| Some((id, answers[id]?)))
+    }
+
+    fn is_held(&self, at: Position) -> bool {
+        self.tally().filter(|(_, answer)| answer.held >= at).count() >= majority(N)
     }
 
     fn is_quorum(&self, rule: Rule, answers: impl Iterator<Item = (Id, Answer)> + Clone) -> bool {
         let counted = answers.clone().filter(|&(id, it)| self.counts(rule, id, it));
-        let present = answers.filter(|&(id, it)| !self.has_retired(rule, id, it.incarnation));
+        let present =
+            answers.clone().filter(|&(id, it)| !self.has_retired(rule, id, it.incarnation));
         let is_trusted =
             rule == Rule::TrustTheRebooted && present.clone().all(|(_, it)| !it.confirmed);
         counted.count() >= majority(N)
             || present.count() >= if is_trusted { majority(N) } else { N }
+            || self.has_all_vouched(rule, answers)
+    }
+
+    /// Whether every process that its excuse vouches for has answered, since it had that excuse too.
+    fn has_all_vouched(&self, rule: Rule, answers: impl Iterator<Item = (Id, Answer)>) -> bool {
+        let Some(excuse) = self.excuse else { return false };
+        let is_vouched = |&(id, it): &(Id, Answer)| match rule {
+            _ if self.has_retired(rule, id, it.incarnation) => false,
+            Rule::ExcuseNamesSeats => excuse.vouched[id].is_some(),
+            Rule::ExcuseCountsOldAnswers => excuse.vouched[id] == Some(it.incarnation),
+            _ => it.excuse == Some(excuse.number),
+        };
+        answers.filter(is_vouched).count() == excuse.vouched.iter().flatten().count()
     }
 
     fn enter_term(&mut self, term: u8) {
@@ -216,7 +263,11 @@ impl<const N: usize> Replica<N> {
         }
     }
 
-    fn append_incarnations(&mut self, first: Position) {
+    fn append_incarnations(&mut self, rule: Rule, first: Position) {
+        let mut tally = self.tally().filter(|_| rule != Rule::ExcuseOutlastsReplacement);
+        self.excuse.take_if(|excuse| {
+            tally.any(|(id, it)| excuse.vouched[id].is_some_and(|own| own != it.incarnation))
+        });
         let mut incarnations = self.log.last().expect("a blank replica never stands").incarnations;
         self.tally().for_each(|(id, answer)| incarnations[id] = answer.incarnation);
         self.log.push(Entry { term: self.term, incarnations });
@@ -247,6 +298,7 @@ impl<const N: usize> Cluster<N> {
             },
             answers: [None; N],
             is_forgetful: false,
+            excuse: None,
         };
         Self {
             replicas: (0..N).map(replica).collect(),
@@ -267,6 +319,24 @@ impl<const N: usize> Cluster<N> {
         cluster
     }
 
+    /// Of five replicas. The second has been elected, and the first does not know it. One voter has
+    /// since lost its disk, and has answered the first. A search from the start takes too long to get here.
+    pub fn with_two_leaders() -> Self {
+        let (mut it, rule) = (Self::new(), Rule::Real);
+        let steps = [
+            it.stand(rule, 1, false),
+            it.vote(rule, 1, 2),
+            it.vote(rule, 1, 3),
+            it.win(rule, 1),
+            it.forget(2, 1),
+            it.append(rule, 0, 2, 1, true),
+            it.name(rule, 0),
+            it.append(rule, 0, 2, 2, true),
+        ];
+        assert!(steps.iter().all(Option::is_some), "{steps:?}");
+        it
+    }
+
     /// The same state with the replicas' ids in a standard order. No rule depends on an id.
     pub fn renumbered(&self) -> Self {
         let mut order: [Id; N] = std::array::from_fn(|id| id);
@@ -277,7 +347,7 @@ impl<const N: usize> Cluster<N> {
                 if it.id == id {
                     (it.term, it.incarnation, it.confirmed, it.rank(), it.role, it.pledge)
                         .hash(&mut traits);
-                    (it.is_forgetful, it.voted.is_some()).hash(&mut traits);
+                    (it.is_forgetful, it.voted.is_some(), it.excuse.is_some()).hash(&mut traits);
                 } else if let Some(answer) = it.answers[id] {
                     regard ^=
                         BuildHasherDefault::<DefaultHasher>::new().hash_one((it.role, answer));
@@ -292,6 +362,8 @@ impl<const N: usize> Cluster<N> {
             it.voted = it.voted.map(|(id, incarnation)| (new_id(id.into()) as u8, incarnation));
             it.answers = order.map(|old| it.answers[old]);
             it.least_heeded = order.map(|old| it.least_heeded[old]);
+            it.excuse =
+                it.excuse.map(|it| Excuse { vouched: order.map(|old| it.vouched[old]), ..it });
         }
         let logs = cluster.replicas.iter_mut().map(|it| &mut it.log);
         for entry in logs.chain([&mut cluster.committed.0]).flatten() {
@@ -425,7 +497,7 @@ impl<const N: usize> Cluster<N> {
             it.answers[voter] =
                 it.answers[voter].filter(is_kept).map(|it| Answer { held: 0, ..it });
         }
-        it.append_incarnations(it.last() + 1);
+        it.append_incarnations(rule, it.last() + 1);
         self.has_two_leaders_in_a_term |= self.led_terms & (1 << it.term) != 0;
         self.led_terms |= 1 << it.term;
         self.has_elected_bundles |= self.is_reinstalled;
@@ -465,6 +537,9 @@ impl<const N: usize> Cluster<N> {
         (!sender.log.get(..=usize::from(last)).is_some_and(|more| it.log.starts_with(more)))
             .then_some(())?;
         it.enter_term(sender.term);
+        if rule != Rule::ExcuseOutlastsReturn {
+            it.excuse.take_if(|it| it.vouched[sender.id] != Some(sender.incarnation));
+        }
         if rule != Rule::StayCandidate {
             (it.role, it.answers) = (Role::Follower, [None; N]);
         }
@@ -480,7 +555,13 @@ impl<const N: usize> Cluster<N> {
         if !sender.has_retired(rule, it.id, it.incarnation) {
             let earlier = sender.answers[it.id].filter(|old| old.incarnation == it.incarnation);
             let held = earlier.map_or(last, |earlier| earlier.held.max(last));
-            sender.answers[it.id] = Some(it.answer(held, incarnations_at));
+            let answer = it.answer(held, incarnations_at);
+            let excuse = answer.excuse.or(earlier.and_then(|earlier| earlier.excuse));
+            let may_abstain =
+                sender.is_held(incarnations_at) || rule == Rule::AbstainBeforeMajority;
+            let abstains = may_abstain && !it.confirmed && held < incarnations_at;
+            let abstained = if abstains { incarnations_at } else { 0 };
+            sender.answers[it.id] = Some(Answer { excuse, abstained, ..answer });
         }
         Some(())
     }
@@ -489,8 +570,7 @@ impl<const N: usize> Cluster<N> {
     pub fn pledge(&mut self, rule: Rule, leader: Process, pledger: Process) -> Option<()> {
         let (asker, it) = (&self.replicas[leader], &self.replicas[pledger]);
         let Role::Leader { incarnations_at: at, .. } = asker.role else { return None };
-        let holders = asker.tally().filter(|(_, answer)| answer.held >= at).count();
-        (holders >= majority(N) || rule == Rule::PledgeBeforeMajority).then_some(())?;
+        (asker.is_held(at) || rule == Rule::PledgeBeforeMajority).then_some(())?;
         let (id, known) = asker.tally().find(|&(id, _)| id == it.id)?;
         (known.incarnation == it.incarnation && it.term == asker.term).then_some(())?;
         (known.confirmed && known.held < at).then_some(())?;
@@ -504,11 +584,11 @@ impl<const N: usize> Cluster<N> {
     }
 
     /// A new incarnation has answered.
-    pub fn name(&mut self, leader: Process) -> Option<()> {
+    pub fn name(&mut self, rule: Rule, leader: Process) -> Option<()> {
         let it = &mut self.replicas[leader];
         let Role::Leader { first, .. } = it.role else { return None };
         it.tally().find(|&(id, answer)| it.named(id) != Some(answer.incarnation))?;
-        it.append_incarnations(first);
+        it.append_incarnations(rule, first);
         Some(())
     }
 
@@ -518,10 +598,12 @@ impl<const N: usize> Cluster<N> {
         let holders = |at| it.tally().filter(move |(_, answer)| answer.held >= at);
         let by_quorum = (first..=it.last()).rfind(|&at| it.is_quorum(rule, holders(at)));
         let backs = |it: Answer| it.held.max(it.pledged) >= incarnations_at;
-        let is_bound = |it: Answer| backs(it) || (it.promised >= incarnations_at && !it.confirmed);
-        let is_assured = holders(incarnations_at).count() >= majority(N)
+        let is_bound = |it: Answer| backs(it) || it.abstained >= incarnations_at;
+        let bound = it.tally().filter(|&(_, answer)| is_bound(answer));
+        let is_assured = it.is_held(incarnations_at)
             && (it.is_quorum(rule, it.tally().filter(|&(_, answer)| backs(answer)))
-                || it.tally().filter(|&(_, answer)| is_bound(answer)).count() == N);
+                || bound.clone().count() == N
+                || it.has_all_vouched(rule, bound));
         let commit = by_quorum.max(is_assured.then_some(incarnations_at))?;
         let (new, old) = (&it.log[..usize::from(commit)], &self.committed.0);
         self.has_lost_a_commit |= !new.starts_with(old) && !old.starts_with(new);
@@ -529,6 +611,25 @@ impl<const N: usize> Cluster<N> {
             self.committed = (Log::from_slice(new), it.term);
         }
         it.confirm_if_ready(rule, &self.committed.0, it.synced(), incarnations_at);
+        Some(())
+    }
+
+    /// The operator excuses the replicas that have a bit in `absent`, whether or not they run, and
+    /// vouches for the others. With `meets_double`, a replaced process is taken for its replica.
+    /// It is true if the excused, the old and the doubled are together a minority.
+    pub fn excuse(&mut self, rule: Rule, number: u8, absent: u8, meets_double: bool) -> Option<()> {
+        let is_absent = |id: Id| absent >> id & 1 == 1;
+        let doubled = self.replicas.get(N).map(|it| it.id);
+        let is_old = |id: Id| self.replicas[id].is_forgetful || doubled == Some(id);
+        let doubted = (0..N).filter(|&id| is_absent(id) || is_old(id) && rule != Rule::FalseExcuse);
+        (doubted.count() < majority(N) && (doubled.is_some() || !meets_double)).then_some(())?;
+        let met: [Option<Process>; N] = std::array::from_fn(|id| {
+            (!is_absent(id)).then_some(if meets_double && doubled == Some(id) { N } else { id })
+        });
+        let vouched = met.map(|process| process.map(|it| self.replicas[it].incarnation));
+        for process in met.into_iter().flatten() {
+            self.replicas[process].excuse = Some(Excuse { number, vouched });
+        }
         Some(())
     }
 
@@ -544,8 +645,12 @@ impl<const N: usize> Cluster<N> {
         let latest = namesakes.map(|it| it.incarnation).fold(0, Incarnation::max);
         let it = &mut self.replicas[id];
         (it.incarnation, it.confirmed) = (latest + 1, false);
-        (it.pledge, it.least_heeded) = ((0, 0), [0; N]);
+        (it.pledge, it.least_heeded, it.excuse) = ((0, 0), [0; N], None);
         it.step_down();
+    }
+
+    pub fn reboot_all(&mut self) {
+        (0..self.replicas.len()).for_each(|id| self.reboot(id));
     }
 
     /// The marker and the `vote` file are lost. The entries are whole, so it is not one of the minority.

@@ -5,11 +5,13 @@ use daybook_evidence::compare::Finding;
 use serde::Serialize;
 
 pub use self::archive::archives;
+pub use self::excuse::records_out_of_reach;
 use self::version::{is_older_build, older_builds, unfinished_upgrade};
 use crate::Survey;
 use crate::report::{LogReport, NodeState, Process, Report};
 
 mod archive;
+mod excuse;
 mod version;
 
 const DAY: u64 = 24 * 60 * 60;
@@ -90,7 +92,7 @@ fn compared_up_to(survey: &Survey) -> Option<u64> {
     agreed.clone().min().filter(|_| agreed.count() > 1)
 }
 
-pub(crate) fn list(names: &[Peer]) -> String {
+pub fn list(names: &[Peer]) -> String {
     match names {
         [rest @ .., last] if !rest.is_empty() => {
             let rest: Vec<_> = rest.iter().map(Peer::to_string).collect();
@@ -144,11 +146,12 @@ fn quorum(survey: &Survey) -> Option<Advice> {
             )
         };
         let remedy = format!(
-            "Start {} with the data left as it is. If a disk is gone for good, start that replica \
+            "Start {} with the data left as it is.{} If a disk is gone for good, start that replica \
              with an empty folder, or use `daybook member replace NAME ADDRESS --disk-is-lost`. Do \
              that only for a disk that is really lost: it may hold the last copy of an \
              acknowledged write.",
-            list(&absent)
+            list(&absent),
+            excuse::offer(survey)
         );
         Some(advice(wrong, remedy))
     } else if survey.leader().is_some() {
@@ -172,6 +175,8 @@ fn quorum(survey: &Survey) -> Option<Advice> {
             "If this lasts, check each disk and restart its replica with the data left as it is. \
              The error may have passed, and one good copy of each entry is enough.",
         ))
+    } else if let Some(advice) = excuse::cut_off(survey) {
+        Some(advice)
     } else {
         Some(advice(
             "Writes are waiting: the log replicas have no leader.",
@@ -346,9 +351,12 @@ fn unsoundness(node: &Report, survey: &Survey) -> Option<Advice> {
     if node.log().is_some_and(|log| log.doubted_witness) {
         return Some(advice(
             format!("{} may have lost records of reads that the log still lacks.", node.name),
-            "A projection commits them from the other log replicas within seconds. If this lasts, \
-             start every log replica and a projection, and check this one's disk. Stop no other \
-             log replica until `daybook status --wait` passes.",
+            format!(
+                "A projection commits them from the other log replicas within seconds. If this \
+                 lasts, start every log replica and a projection, and check this one's disk.{} Stop \
+                 no other log replica until `daybook status --wait` passes.",
+                excuse::offer_for_records(survey)
+            ),
         ));
     }
     let wrong = format!("{} runs, but the leader cannot count on it to commit.", node.name);
@@ -365,9 +373,17 @@ fn down(survey: &Survey) -> Option<Advice> {
         Some(0) if first.is_log() => " Writes stop if one more log replica does.",
         _ => "",
     };
+    // That is how a false excuse comes to light.
+    let if_forked = match first.is_log() && survey.leader().is_some() {
+        true => {
+            " If a log replica then exits, saying that the leader's log differs from its own, keep \
+             its folder: it may have the only copy of some writes."
+        }
+        false => "",
+    };
     Some(advice(
         format!("{} {} down.{margin}", list(&down), if down.len() == 1 { "is" } else { "are" }),
-        format!("Start each again, as in `{}`.", start_command(first)),
+        format!("Start each again, as in `{}`.{if_forked}", start_command(first)),
     ))
 }
 

@@ -36,6 +36,8 @@ fn healthy() -> Survey {
             slow: false,
             slow_disk: false,
             doubted_witness: false,
+            lost_records: false,
+            old_disk: false,
             blank_disks: 0,
             leader,
             commit_position,
@@ -135,6 +137,51 @@ fn after_reboots_it_asks_for_the_missing_replica_and_warns_against_a_blank() {
     let Advice { wrong, remedy } = advise(&survey, 1).remove(0);
     assert!(wrong.contains("all 5 must take part"), "{wrong}");
     assert!(remedy.starts_with("Start log5") && remedy.contains("really lost"), "{remedy}");
+}
+
+#[test]
+fn an_excuse_is_offered_only_where_it_could_be_true() {
+    let offers = |survey: &Survey| {
+        advise(survey, 1).iter().any(|it| it.remedy.contains("`daybook excuse log4 log5 --reason"))
+    };
+    let mut survey = healthy();
+    survey.nodes[3..5].iter_mut().for_each(stop);
+    assert!(!offers(&survey));
+    for (last, is_offered) in [(0, false), (900, true)] {
+        unconfirm(&mut survey.nodes[0], last);
+        assert_eq!(offers(&survey), is_offered);
+    }
+    let mut with_old_disk = survey.clone();
+    let RoleReport::Log(log) = &mut with_old_disk.nodes[0].role else { unreachable!() };
+    log.old_disk = true;
+    assert!(!offers(&with_old_disk));
+    let RoleReport::Projection(projection) = &mut survey.nodes[5].role else { unreachable!() };
+    projection.cluster_version = Some(ClusterVersion::SEVENTH.0);
+    assert!(!offers(&survey));
+
+    let mut survey = healthy();
+    survey.nodes[3..5].iter_mut().for_each(stop);
+    let RoleReport::Log(log) = &mut survey.nodes[1].role else { unreachable!() };
+    log.doubted_witness = true;
+    assert!(offers(&survey));
+    let RoleReport::Log(log) = &mut survey.nodes[1].role else { unreachable!() };
+    log.lost_records = true;
+    assert!(!offers(&survey));
+    let says = |words| advise(&survey, 1).iter().any(|it| it.remedy.contains(words));
+    assert!(says("log4 and log5 may have the only copies") && says("keep its folder"));
+
+    // The two answer the operator, and are cut off from the rest.
+    let mut survey = healthy();
+    let logs: Vec<_> = survey.logs().map(|(node, _)| node.name).collect();
+    for (index, node) in survey.nodes[..5].iter_mut().enumerate() {
+        let far = if index < 3 { &logs[3..] } else { &logs[..3] };
+        node.process.as_mut().unwrap().unreachable = far.to_vec();
+    }
+    unconfirm(&mut survey.nodes[0], 900);
+    assert!(offers(&survey));
+    let RoleReport::Projection(projection) = &mut survey.nodes[5].role else { unreachable!() };
+    projection.replayed_position = Some(901);
+    assert!(!offers(&survey));
 }
 
 #[test]

@@ -7,6 +7,7 @@
 //! A thread that is woken on a busy machine waits for a core about as long as it then runs. So
 //! while it has the time, the thread that has an input takes it through every stage itself.
 
+mod excuse;
 mod inbox;
 mod jobs;
 mod orderer;
@@ -150,6 +151,8 @@ impl LogHandle {
                     .map(|it| it.as_micros() as u64),
                 slow: status.measured.is_slow,
                 doubted_witness: !self.inbox.witness.is_sound(),
+                lost_records: self.inbox.witness.has_lost_ring(),
+                old_disk: status.has_forgotten,
                 slow_disk: status.is_disk_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
                 clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),

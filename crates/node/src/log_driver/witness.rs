@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use daybook_cluster::{Dispatch, Lane, Network, Peer};
 use daybook_disk::Disk;
 use daybook_format::protocol::FromLog;
-use daybook_format::witness::{FromWitness, ToWitness};
+use daybook_format::witness::{FromWitness, Life, ToWitness};
 use daybook_format::{ClusterId, LogId, Position, ProjectionId};
 use daybook_lock::Mutex;
 use daybook_witness::{Config, Job, Witness};
@@ -22,6 +22,8 @@ use crate::process::{Priority, spawn_worker};
 
 /// After a failure of the disk. Readers lose nothing meanwhile, unless this one is their majority.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How long an operator waits for the ring's files to open.
+const OPENING_LIMIT: Duration = Duration::from_secs(2);
 
 pub(super) struct WitnessHandle {
     shared: Arc<Shared>,
@@ -102,6 +104,23 @@ impl WitnessHandle {
         if needs_thread {
             _ = self.wake.try_send(());
         }
+    }
+
+    /// Opens the witness if no projection has spoken to it yet. `None` if its disk is failing.
+    pub async fn life(&self) -> Option<Life> {
+        let began = Instant::now();
+        _ = self.wake.try_send(());
+        loop {
+            let life = self.shared.witness.lock().as_ref().map(|it| it.keeper().life());
+            if life.is_some() || began.elapsed() >= OPENING_LIMIT {
+                return life;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub fn has_lost_ring(&self) -> bool {
+        self.shared.witness.lock().as_ref().is_some_and(|it| it.keeper().has_lost_ring())
     }
 
     /// Whether it is known that no record of a read relies on what an earlier life may have lost.

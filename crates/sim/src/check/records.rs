@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::witness::{Epoch, Life};
-use daybook_format::{Entry, Op, Position};
+use daybook_format::{Entry, LogId, Op, Position};
 use daybook_witness::Stream;
 
 use crate::witnesses::{GAP, key_of_gap, records_in};
@@ -17,9 +17,12 @@ pub struct Records {
     pub open: BTreeMap<Vec<u8>, Stream>,
     /// The lives whose disks the faults have taken away.
     pub lost: BTreeSet<Life>,
-    /// Streams that had lost a majority before their opening committed. Each replica had left the
-    /// minority by then, since no open stream named it. Only these may end in a gap, and only if no
-    /// answer has relied on them.
+    /// The replicas for which a replaced process may still answer, with another ring.
+    pub doubled: BTreeSet<LogId>,
+    /// Streams of whose lives a majority was lost or doubled when their opening committed. The lost
+    /// had left the minority while no open stream named them, and the opening puts them back in it.
+    /// So a majority is then unreliable, which is past the promise. Only these streams may end in a
+    /// gap, and only if no answer has relied on them.
     pub(super) born_lost: BTreeSet<Epoch>,
 }
 
@@ -61,10 +64,10 @@ impl Records {
                 sealed.extend(self.open.remove(write.key).map(|stream| stream.epoch));
             } else {
                 let stream = Stream::decode(position, write.value).expect("a stream decodes");
-                let lives = &stream.opening.lives;
-                if lives.iter().flatten().filter(|it| self.lost.contains(it)).count()
-                    > lives.len() / 2
-                {
+                let is_lost = |(log, life): &(LogId, Life)| {
+                    self.lost.contains(life) || self.doubled.contains(log)
+                };
+                if stream.named().filter(is_lost).count() >= stream.majority() {
                     self.born_lost.insert(position);
                 }
                 let last = self.open.insert(write.key.to_vec(), stream);

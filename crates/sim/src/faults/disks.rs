@@ -1,6 +1,7 @@
 //! Disks that fill, decay, or come back empty or old, and the budget for those that forget.
 
 use daybook_disk::{Disk, SimDisk};
+use daybook_format::LogId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -9,11 +10,15 @@ use crate::profile::pick;
 use crate::world::{Node, World};
 
 impl World {
+    /// The replicas for which a replaced process may still answer.
+    pub fn doubled(&self) -> impl Iterator<Item = LogId> {
+        self.logs.iter().filter(|old| old.replaced && !old.machine.kept_down).map(|old| old.id)
+    }
+
     /// Whether this machine's log replica cannot be relied on to hold what it acknowledged.
     pub fn is_unreliable(&self, index: usize) -> bool {
         let log = &self.logs[index];
-        let doubled =
-            self.logs.iter().any(|old| old.id == log.id && old.replaced && !old.machine.kept_down);
+        let doubled = self.doubled().any(|id| id == log.id);
         log.forgetful || log.machine.damaged || doubled || self.has_forgotten_records(index)
     }
 

@@ -83,17 +83,28 @@ impl World {
         recorder.filling.get_or_insert((Vec::new(), now)).0.extend(&bytes);
         recorder.agent.push(now, Chunk { opens_batch, bytes: bytes.into() });
         recorder.waiting.push_back(record);
-        if self.rng.random_bool(witnessing.barriers) && recorder.barriers.0 < MOST_BARRIERS {
-            recorder.barriers.0 += 1;
-            let (shared, owed) = (shared.clone(), self.checker.borrow().records.owed());
-            self.spawn_committer(index, async move |committer| {
-                let fresh = committer.census(ReadAt::Fresh).await;
-                let recorder = &mut *shared.borrow_mut();
-                recorder.barriers.1.insert(recorder.agent.begin_barrier(&fresh), owed);
-            });
-        }
+        let asks = self.rng.random_bool(witnessing.barriers) && recorder.barriers.0 < MOST_BARRIERS;
         drop(recorder);
+        if asks {
+            self.ask_who_looked(index);
+        }
         self.step_recorder(index);
+    }
+
+    pub fn ask_who_looked(&mut self, index: usize) {
+        let Some((shared, _)) = self.recorder(index) else { return };
+        shared.borrow_mut().barriers.0 += 1;
+        let owed = self.checker.borrow().records.owed();
+        self.spawn_committer(index, async move |committer| {
+            let fresh = committer.census(ReadAt::Fresh).await;
+            let recorder = &mut *shared.borrow_mut();
+            recorder.barriers.1.insert(recorder.agent.begin_barrier(&fresh), owed);
+        });
+    }
+
+    /// Whether some client there still waits to learn who looked.
+    pub fn is_at_barrier(&self, index: usize) -> bool {
+        self.recorder(index).is_some_and(|(recorder, _)| recorder.borrow().barriers.0 > 0)
     }
 
     pub fn hear_witness(&mut self, index: usize, from: LogId, message: FromWitness) {
@@ -137,9 +148,9 @@ impl World {
                 let message = daybook_projection::Effect::ToLog(to, ToLog::Witness(message));
                 self.send_from_projection(index, message);
             }
-            Effect::Run(Task::Open(opening)) => {
+            Effect::Run(Task::Open(opening, drawn)) => {
                 self.spawn_committer(index, async move |committer| {
-                    let at = committer.transact(|txn| opening.write(txn)).await;
+                    let at = committer.transact(|txn| opening.write(txn, drawn)).await;
                     let census = committer.census(ReadAt::AtLeast(at)).await;
                     recorder.borrow_mut().agent.opened(census);
                 })

@@ -37,7 +37,9 @@ impl World {
             || running.as_ref().is_some_and(|it| it.keeper().is_sound(*since))
     }
 
+    /// Call at each tick.
     pub fn open_witness(&mut self, index: usize) {
+        self.checker.borrow_mut().records.doubled = self.doubled().collect();
         let log = &mut self.logs[index];
         let Some(witnessing) = self.profile.witnessing.filter(|_| log.witness.running.is_none())
         else {
@@ -51,8 +53,13 @@ impl World {
         let node = &mut log.witness;
         node.running = Witness::open(&config, &log.machine.disk, &log.marker).ok();
         node.remembered.extend(node.running.as_ref().map(|it| it.keeper().life()));
-        self.checker.borrow_mut().records.lost.retain(|life| !node.remembered.contains(life));
-        node.since = self.checker.borrow().commit();
+        let mut checker = self.checker.borrow_mut();
+        // A replaced process may start again for a while, but its disk does not come back.
+        match log.replaced {
+            true => checker.records.lost.extend(&node.remembered),
+            false => checker.records.lost.retain(|life| !node.remembered.contains(life)),
+        }
+        node.since = checker.commit();
     }
 
     pub fn ask_witness(&mut self, index: usize, from: ProjectionId, message: ToWitness) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use daybook_format::LogId;
+use daybook_format::excuse::Excuse;
 use daybook_format::probe::{planted, reached};
 use daybook_format::witness::{Chunk, FromWitness, Life, ToWitness};
 
@@ -14,6 +15,8 @@ pub struct Collection {
     /// No other collection's, in any process. An older reply may be of a shorter copy.
     ask: u64,
     fence: bool,
+    /// Only one that was given while the stream was open. It says nothing of later lives' disks.
+    excuse: Option<Excuse>,
     heard: BTreeMap<LogId, Life>,
     /// There is one writer, so copies differ only in where they start and end.
     longest: (u64, Vec<Chunk>),
@@ -31,9 +34,15 @@ pub struct Findings {
 }
 
 impl Collection {
-    pub fn new(stream: Stream, ask: u64, fence: bool) -> Self {
+    /// `excuse` must have committed.
+    pub fn new(stream: Stream, ask: u64, fence: bool, excuse: Option<&Excuse>) -> Self {
         let (heard, longest) = Default::default();
-        Self { stream, ask, fence, heard, longest, is_sealed: false }
+        let excuse = excuse.filter(|it| stream.epoch <= it.best.position).cloned();
+        Self { stream, ask, fence, excuse, heard, longest, is_sealed: false }
+    }
+
+    pub(super) fn begin_again(&mut self, ask: u64, excuse: &Excuse) {
+        *self = Self::new(self.stream.clone(), ask, self.fence, Some(excuse));
     }
 
     pub fn stream(&self) -> &Stream {
@@ -72,6 +81,7 @@ impl Collection {
     /// A majority acknowledged each record. If too few named lives are unheard to be that majority,
     /// one that was heard was in it. Otherwise every named replica must be heard: only a minority
     /// of disks forgets, so one of that majority has the record, whatever its life is now.
+    /// An excuse lets the lives that it vouches for stand for every replica.
     pub fn findings(&self) -> Option<Findings> {
         let count = |is: &dyn Fn(Life, Option<&Life>) -> bool| {
             self.stream.named().filter(|(log, named)| is(*named, self.heard.get(log))).count()
@@ -83,10 +93,11 @@ impl Collection {
         };
         let majority = self.stream.majority();
         if unvouched >= majority + usize::from(planted("witness-recovery-hears-too-few")) {
-            if unheard > 0 {
-                return None;
+            match unheard {
+                0 => reached("witness-recovery-heard-all"),
+                _ if self.has_all_vouched() => reached("witness-recovery-excused"),
+                _ => return None,
             }
-            reached("witness-recovery-heard-all");
         }
         let mut batches: Vec<Vec<u8>> = Vec::new();
         for chunk in &self.longest.1 {
@@ -97,5 +108,25 @@ impl Collection {
         }
         let lost = count(&|named, heard| heard.is_some_and(|heard| heard.ring != named.ring));
         Some(Findings { batches, has_gap: lost >= majority })
+    }
+
+    /// Whether each named replica is excused, or has answered in a life that is named or vouched for.
+    /// The excused count as lost rings. If those are then a majority, the excused may have the only
+    /// copies of some records, so it waits for them rather than leave a gap.
+    fn has_all_vouched(&self) -> bool {
+        let Some(excuse) = &self.excuse else { return false };
+        let is_lost =
+            |(log, named): (LogId, Life)| match (self.heard.get(&log), excuse.vouched(log)) {
+                (Some(heard), _) if *heard == named => Some(false),
+                (_, None) => Some(true),
+                (Some(heard), Some(vouched))
+                    if vouched.life == Some(*heard) || planted("ring-excused-by-seat") =>
+                {
+                    Some(heard.ring != named.ring)
+                }
+                _ => planted("excuse-hears-too-few-witnesses").then_some(false),
+            };
+        let lost: Option<usize> = self.stream.named().map(|it| is_lost(it).map(usize::from)).sum();
+        lost.is_some_and(|lost| lost < self.stream.majority())
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use daybook_format::LogId;
+use daybook_format::excuse::Excuse;
 use daybook_format::probe::{planted, reached};
 use daybook_format::witness::{Epoch, FromWitness};
 
@@ -17,6 +18,8 @@ pub struct Collector {
     barriers: BTreeMap<BarrierId, Vec<Collection>>,
     /// Some collection has not sent its requests yet.
     has_new: bool,
+    /// The latest that a census has shown.
+    excuse: Option<Excuse>,
 }
 
 impl Collector {
@@ -27,12 +30,13 @@ impl Collector {
             recoveries: BTreeMap::new(),
             barriers: BTreeMap::new(),
             has_new: false,
+            excuse: None,
         }
     }
 
     fn collect(&mut self, stream: &Stream, fence: bool) -> Collection {
         (self.last_ask, self.has_new) = (self.last_ask.wrapping_add(1), true);
-        Collection::new(stream.clone(), self.last_ask, fence)
+        Collection::new(stream.clone(), self.last_ask, fence, self.excuse.as_ref())
     }
 
     pub fn recover(&mut self, stream: &Stream) {
@@ -58,6 +62,16 @@ impl Collector {
         self.recoveries.retain(|&epoch, _| !census.has_sealed(epoch));
         for collections in self.barriers.values_mut() {
             collections.retain(|it| !census.has_sealed(it.stream().epoch));
+        }
+        if let Some(excuse) = census.excuse.as_ref().filter(|&it| Some(it) != self.excuse.as_ref())
+        {
+            // What they have heard so far may be from earlier lives than it vouches for.
+            let mut ask = self.last_ask;
+            for collection in self.collections() {
+                ask = ask.wrapping_add(1);
+                collection.begin_again(ask, excuse);
+            }
+            (self.last_ask, self.has_new, self.excuse) = (ask, true, Some(excuse.clone()));
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use daybook_format::witness::{Chunk, FromWitness, ToWitness};
-use daybook_format::{LogId, Now, Time};
+use daybook_format::{LogId, Now, Position, Time};
 
 pub use collection::{Collection, Findings};
 use collector::Collector;
@@ -51,8 +51,8 @@ pub enum Effect {
 
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Write its key, unless that is there. Then give a census to [`Agent::opened`].
-    Open(Opening),
+    /// Call [`Opening::write`] with that position. Then give a census to [`Agent::opened`].
+    Open(Opening, Position),
     /// If its key is there and of its epoch: commit the findings and delete the key, in one entry.
     Seal(Stream, Findings),
 }
@@ -238,7 +238,8 @@ impl Agent {
             (self.openings, self.is_opening) = ((count + 1, now.time), true);
             let (process, projection) = (self.process, self.projection.clone());
             let opening = Opening { process, count: count + 1, projection, since: now.wall, lives };
-            effects.push(Effect::Run(Task::Open(opening)));
+            let drawn = self.census.as_ref().map(|census| census.at).unwrap_or_default();
+            effects.push(Effect::Run(Task::Open(opening, drawn)));
         }
     }
 }

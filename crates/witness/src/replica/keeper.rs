@@ -174,6 +174,11 @@ impl Keeper {
             && self.promises.open.values().flatten().all(|it| *it == self.life)
     }
 
+    /// Whether an open stream is known to rely on a ring of this replica's that is gone.
+    pub fn has_lost_ring(&self) -> bool {
+        self.promises.open.values().flatten().any(|it| it.ring != self.life.ring)
+    }
+
     /// What has come since the last write began. Only one write may be under way.
     pub fn begin_write(&mut self) -> Vec<Run> {
         let unwritten = self.held.iter_mut().filter(|(_, held)| held.writing < held.end());

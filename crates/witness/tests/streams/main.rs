@@ -18,6 +18,7 @@ enum Step {
     PowerCutOfAll,
     Forget { id: usize, kept: usize, is_known: bool },
     Double { id: usize, kept: usize },
+    Excuse(usize),
     Collect { fence: bool },
     CommitFindings,
 }
@@ -36,6 +37,7 @@ struct Budget {
     power_cuts: u8,
     lost_disks: u8,
     doubles: u8,
+    excuses: u8,
     /// The weight of chunks that a ring holds.
     ring_bytes: usize,
     /// How many of the replicas the stream names.
@@ -54,6 +56,7 @@ impl Budget {
             Step::PowerCutOfAll => &mut self.power_cuts,
             Step::Forget { .. } => &mut self.lost_disks,
             Step::Double { .. } => &mut self.doubles,
+            Step::Excuse(_) => &mut self.excuses,
             Step::Collect { fence: true } => &mut self.recoveries,
             Step::Collect { fence: false } => &mut self.barriers,
             Step::Deliver(..) | Step::Sync(_) | Step::CommitFindings => return Some(self),
@@ -76,6 +79,7 @@ impl Model for Bounded {
     fn actions(&self, (cluster, left): &Self::State, steps: &mut Vec<Step>) {
         steps.extend([Step::Record, Step::CommitBatch, Step::PowerCutOfAll, Step::CommitFindings]);
         steps.extend([false, true].map(|fence| Step::Collect { fence }));
+        steps.extend((0..LOGS).map(Step::Excuse));
         for (id, machine) in cluster.machines.iter().enumerate() {
             steps.extend(cluster.requests(id).map(|request| Step::Deliver(id, request)));
             steps.extend([Step::Sync(id), Step::Restart(id), Step::Reboot(id)]);
@@ -100,6 +104,7 @@ impl Model for Bounded {
             Step::PowerCutOfAll => it.cut_all_power(),
             Step::Forget { id, kept, is_known } => it.forget(id, kept, is_known),
             Step::Double { id, kept } => it.double(id, kept),
+            Step::Excuse(absent) => it.excuse(absent)?,
             Step::Collect { fence } => it.collect(fence),
             Step::CommitFindings => it.commit_findings()?,
         }
@@ -158,6 +163,7 @@ const NONE: Budget = Budget {
     power_cuts: 0,
     lost_disks: 0,
     doubles: 0,
+    excuses: 0,
     ring_bytes: 1000,
     named: LOGS,
     batch_records: 2,
@@ -172,6 +178,8 @@ const RESTARTS: Budget = Budget { restarts: 2, ..NONE };
 const REBOOTS: Budget = Budget { reboots: 2, lost_disks: 1, ..NONE };
 const POWER_CUT: Budget = Budget { power_cuts: 1, lost_disks: 1, ..NONE };
 const DOUBLED: Budget = Budget { doubles: 1, reboots: 1, ..NONE };
+const EXCUSED: Budget = Budget { excuses: 1, ..POWER_CUT };
+const EXCUSED_AND_DOUBLED: Budget = Budget { excuses: 1, ..DOUBLED };
 const BARE_MAJORITY: Budget = Budget { named: 2, reboots: 1, lost_disks: 1, ..ONE_BATCH };
 
 #[test]
@@ -187,6 +195,8 @@ fn no_state_within_the_bounds_breaks_a_property() {
         REBOOTS,
         POWER_CUT,
         DOUBLED,
+        EXCUSED,
+        EXCUSED_AND_DOUBLED,
         BARE_MAJORITY,
     ] {
         assert_eq!(counterexample("", budget), None);
@@ -213,6 +223,8 @@ fn each_planted_bug_is_found_within_the_same_bounds() {
         ("witness-recovery-without-fence", TWO_BATCHES),
         ("witness-recovery-hears-too-few", TWO_BATCHES),
         ("witness-recovery-trusts-new-life", REBOOTS),
+        ("ring-excused-by-seat", EXCUSED),
+        ("excuse-hears-too-few-witnesses", EXCUSED),
         ("witness-takes-first-copy", TWO_BATCHES),
         ("witness-takes-key-for-whole-batch", ONE_BATCH),
         ("witness-repeats-prefix", ONE_BATCH),

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
+use daybook_format::excuse::{Excuse, ExcuseId, Vouched};
 use daybook_format::witness::{Chunk, Epoch, FromWitness, Life, Run, ToWitness};
-use daybook_format::{LogId, Position, Timestamp};
+use daybook_format::{Incarnation, LogId, Position, Timestamp, Tip};
 use daybook_witness::{Census, Collection, Keeper, Opening, Piece, Promises, Stream, Writer};
 
 pub const LOGS: usize = 3;
@@ -30,6 +31,7 @@ pub struct Machine {
     pub disk: Vec<Run>,
     /// Being written.
     unsynced: Option<Vec<Run>>,
+    has_forgotten: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,6 +52,7 @@ pub struct Cluster {
     /// Under each piece's key, the length at which it ends, and its records.
     log: BTreeMap<Vec<u8>, (usize, Vec<u8>)>,
     is_sealed: bool,
+    excuse: Option<Excuse>,
     promised_by_barrier: u8,
     pub has_gap: bool,
     pub has_committed_own: bool,
@@ -68,6 +71,7 @@ impl Cluster {
             keeper: keeper.clone(),
             disk: Vec::new(),
             unsynced: None,
+            has_forgotten: false,
         };
         Self {
             machines: (0..LOGS as u8).map(machine).collect(),
@@ -80,6 +84,7 @@ impl Cluster {
             collection: None,
             log: BTreeMap::new(),
             is_sealed: false,
+            excuse: None,
             promised_by_barrier: 0,
             has_gap: false,
             has_committed_own: false,
@@ -138,7 +143,7 @@ impl Cluster {
             Request::Append(number) => self.appends[number].clone(),
             Request::Collect => self.collection.as_ref()?.0.requests().find(|it| it.0 == *log)?.1,
             Request::Census => {
-                let sealed = Census { at: EPOCH.next(), open: Vec::new() };
+                let sealed = Census { at: EPOCH.next(), ..Census::default() };
                 self.is_sealed.then(|| sealed.message_for(*log))?
             }
         };
@@ -198,9 +203,27 @@ impl Cluster {
         self.start(id, keeper.life(), keeper.promises().clone());
     }
 
-    /// No stream names a later life, so they need not differ from each other.
+    /// Only an excuse names a later life than the first, so the others need not differ from each other.
+    fn next_run(&self) -> u64 {
+        1 + u64::from(self.excuse.is_some())
+    }
+
     pub fn reboot(&mut self, id: usize) {
-        self.start(id, Life { run: 1, ..self.machines[id].keeper.life() }, Promises::default());
+        let life = Life { run: self.next_run(), ..self.machines[id].keeper.life() };
+        self.start(id, life, Promises::default());
+    }
+
+    /// The operator vouches for the other replicas, if that is true. It may still run.
+    pub fn excuse(&mut self, absent: usize) -> Option<()> {
+        let vouch = |id: usize| {
+            let life = Some(self.machines[id].keeper.life());
+            (id != absent).then_some(Vouched { incarnation: Incarnation(0), life })
+        };
+        (0..LOGS).all(|id| id == absent || !self.machines[id].has_forgotten).then_some(())?;
+        let (replicas, best) =
+            ((0..LOGS).map(vouch).collect(), Tip { position: EPOCH, ..Tip::ORIGIN });
+        self.excuse = Some(Excuse { id: ExcuseId(0), replicas, best });
+        Some(())
     }
 
     pub fn cut_all_power(&mut self) {
@@ -210,7 +233,8 @@ impl Cluster {
     /// An old, damaged or empty ring. After a reboot, an old one is not known for what it is.
     pub fn forget(&mut self, id: usize, kept: usize, is_known: bool) {
         self.machines[id].disk.truncate(kept);
-        self.start(id, Life { ring: is_known.into(), run: 1 }, Promises::default());
+        self.machines[id].has_forgotten = true;
+        self.start(id, Life { ring: is_known.into(), run: self.next_run() }, Promises::default());
     }
 
     pub fn double(&mut self, id: usize, kept: usize) {
@@ -220,7 +244,7 @@ impl Cluster {
 
     /// Any collection under way is left unfinished, as if its projection had died.
     pub fn collect(&mut self, fence: bool) {
-        let collection = Collection::new(self.stream.clone(), 0, fence);
+        let collection = Collection::new(self.stream.clone(), 0, fence, self.excuse.as_ref());
         self.collection = Some((collection, fence, self.writer.safe() as u8));
     }
 

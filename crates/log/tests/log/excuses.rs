@@ -1,0 +1,131 @@
+//! The operator's excuse: what it allows, what ends it, and when it is refused.
+
+use daybook_disk::SimDisk;
+use daybook_format::excuse::{Excuse, ExcuseId};
+use daybook_format::{LogId, Tip};
+use daybook_log::{ExcuseRefused, Sighting, Sizes, UnsafeExcuse, draw_up_excuse};
+
+use crate::cluster::{CLUSTER, Cluster};
+use crate::old_disks::stays_leaderless;
+
+fn id(machine: usize) -> LogId {
+    LogId(machine as u8)
+}
+
+fn draw_up(cluster: &Cluster, absent: &[usize], seen: &[Tip]) -> Result<Excuse, UnsafeExcuse> {
+    let positions: Vec<_> = seen.iter().map(|tip| tip.position).collect();
+    let account = |machine: usize| {
+        Some((id(machine), cluster.machines[machine].replica.as_ref()?.account(&positions)?))
+    };
+    let accounts = (0..cluster.replicas).filter_map(account).collect();
+    let sighting =
+        |tip: &Tip| Sighting { by: "proj1".into(), position: tip.position, hash: Some(tip.hash) };
+    let (absent, seen) = (absent.iter().copied().map(id), seen.iter().map(sighting));
+    let (absent, seen) = (Vec::from_iter(absent), Vec::from_iter(seen));
+    draw_up_excuse(ExcuseId(cluster.now_ms), cluster.replicas, &absent, &accounts, &seen)
+}
+
+fn give(cluster: &mut Cluster, excuse: &Excuse, machine: usize) -> Result<(), ExcuseRefused> {
+    let replica = cluster.machines[machine].replica.as_mut().unwrap();
+    replica.accept_excuse(excuse.clone(), "no power".into())
+}
+
+fn reboot(cluster: &mut Cluster, machine: usize) {
+    cluster.cut_power(machine);
+    cluster.start(machine);
+}
+
+/// The first two have lost power. The third alone of the rest has the last writes, and this is a
+/// copy of its disk from before them.
+fn lose_a_site() -> (Cluster, [usize; 5], SimDisk) {
+    let mut cluster = Cluster::running(5, 1);
+    let cast @ [a, b, c, d, e] = cluster.cast();
+    let earlier = cluster.machines[c].disk.copy(0);
+    cluster.split(&[d, e]);
+    cluster.write(30);
+    [a, b].into_iter().for_each(|machine| cluster.cut_power(machine));
+    cluster.kill(c);
+    cluster.split(&[]);
+    // Until its last pings are old, the site still seems to count, and an excuse would end at once.
+    cluster.run(1000);
+    (cluster, cast, earlier)
+}
+
+#[test]
+fn the_rest_go_on_once_all_of_them_have_the_excuse() {
+    let (mut cluster, [a, b, c, d, e], _) = lose_a_site();
+    reboot(&mut cluster, c);
+    let excuse = draw_up(&cluster, &[a, b], &[cluster.history.tip()]).unwrap();
+    [c, d].into_iter().for_each(|machine| give(&mut cluster, &excuse, machine).unwrap());
+    stays_leaderless(&mut cluster, &[c, d, e]);
+    give(&mut cluster, &excuse, e).unwrap();
+    cluster.write(20);
+    cluster.heal_and_check();
+}
+
+#[test]
+fn an_excuse_does_not_cover_a_later_reboot() {
+    let (mut cluster, [a, b, c, d, e], earlier) = lose_a_site();
+    reboot(&mut cluster, c);
+    let excuse = draw_up(&cluster, &[a, b], &[]).unwrap();
+    [c, d, e].into_iter().for_each(|machine| give(&mut cluster, &excuse, machine).unwrap());
+    cluster.cut_power(c);
+    cluster.swap_disk(c, earlier);
+    assert_eq!(give(&mut cluster, &excuse, c), Err(ExcuseRefused::Restarted));
+    stays_leaderless(&mut cluster, &[c, d, e]);
+    cluster.heal_and_check();
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_old_or_empty_is_not_vouched_for_even_after_a_restart() {
+    for is_empty in [false, true] {
+        let (mut cluster, [a, b, c, ..], earlier) = lose_a_site();
+        if is_empty {
+            cluster.cut_power(c);
+        }
+        cluster.swap_disk(c, if is_empty { SimDisk::new(0) } else { earlier });
+        for _ in 0..2 {
+            cluster.run(100);
+            assert_eq!(draw_up(&cluster, &[a, b], &[]), Err(UnsafeExcuse::Forgotten(id(c))));
+            cluster.kill(c);
+            cluster.start(c);
+        }
+        // With only one replica excused, there is room in the minority for that disk.
+        cluster.start(b);
+        let excuse = draw_up(&cluster, &[a], &[cluster.history.tip()]).unwrap();
+        (0..5).filter(|&it| it != a).for_each(|it| give(&mut cluster, &excuse, it).unwrap());
+        cluster.write(20);
+        cluster.heal_and_check();
+    }
+}
+
+#[test]
+fn a_projection_exposes_an_old_disk_that_a_reboot_has_hidden() {
+    let (mut cluster, [a, b, c, ..], earlier) = lose_a_site();
+    cluster.cut_power(c);
+    cluster.swap_disk(c, earlier);
+    let refusal = draw_up(&cluster, &[a, b], &[cluster.history.tip()]);
+    assert!(matches!(refusal, Err(UnsafeExcuse::Beyond { .. })), "{refusal:?}");
+    let best = draw_up(&cluster, &[a, b], &[]).unwrap().best;
+    let refusal = draw_up(&cluster, &[a, b], &[Tip { hash: Tip::ORIGIN.hash, ..best }]);
+    assert!(matches!(refusal, Err(UnsafeExcuse::Contradicted { .. })), "{refusal:?}");
+}
+
+#[test]
+fn a_new_cluster_needs_every_replica() {
+    let mut cluster = Cluster::installed(CLUSTER, 3, 1, Sizes::tiny());
+    (0..2).for_each(|machine| cluster.start(machine));
+    assert_eq!(draw_up(&cluster, &[2], &[]), Err(UnsafeExcuse::NeverLed));
+}
+
+#[test]
+fn only_a_minority_is_excused_and_all_the_rest_must_answer() {
+    let (mut cluster, [a, b, c, d, _], _) = lose_a_site();
+    assert_eq!(draw_up(&cluster, &[a, b], &[]), Err(UnsafeExcuse::Silent(id(c))));
+    let refusal = draw_up(&cluster, &[a, b, c], &[]);
+    assert_eq!(refusal, Err(UnsafeExcuse::TooMany { most: 2, replicas: 5 }));
+    cluster.start(c);
+    let mut excuse = draw_up(&cluster, &[a, b], &[]).unwrap();
+    excuse.replicas[c] = None;
+    assert_eq!(give(&mut cluster, &excuse, d), Err(ExcuseRefused::Malformed));
+}
