@@ -143,7 +143,7 @@ It read them, and ran none. Two are looser, one follows a weaker promise, and on
 | `scripts/benchmark number` | Not a test. It confirms a rate after a minute's lead-in at that rate, and fails if no minute meets the limits |
 | The other edits | Only new arguments, constructors and visibility |
 
-It also read the changes that come with [`daybook excuse`](excuse.md), which is not in the product. They matter only if its patch is applied.
+It also read the changes that come with [`daybook excuse`](excuse.md). [A second reading](excuse.md#a-second-reading) says why the looser one is still as strict as the promise.
 
 | Change | Verdict |
 |---|---|

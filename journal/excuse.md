@@ -1,7 +1,5 @@
 # Excusing absent replicas
 
-**This has not landed, and there is no such command.** It is kept as a patch in [`experiments/excuse`](../experiments/excuse/README.md), which says what blocks it. The models, seeds and tests named below are in that patch.
-
 ## The problem
 
 A rebooted replica does not count until a quorum has confirmed it. So with a site of two replicas down, one clean reboot stopped all writes, and after ten seconds all reads.
@@ -78,9 +76,12 @@ The check now counts both, and all six pass, though other changes may have alter
 
 The second campaign ran 20,000 fresh seeds from 60228118086027, on a release build, with the first of those two changes to the check. They made 56 simulated hours, with 81,924 excuses and 24,648 commits that needed one.
 None lost a commit or a record, or missed a bound on waiting. **One failed another check.** In seed 60228118100401, a leader's clock jumped 315 ms while its links were clogged.
-Its first reading of a restarted peer's clock had spent 300 ms in the clog, and so bore out the wrong time. The rule for entry times allows a round trip, but the check counts only slow links. No excuse was in use then, and that is left as it is.
+Its first reading of a restarted peer's clock had spent 300 ms in the clog, and so bore out the wrong time. No excuse was in use then.
 
-The later promise costs a new cluster one more round, which changes every seed's trace. Fixed seed 9000000000038 then puts 20 feeds on one replica, where its check allows 18. [About one such seed in 80](site-labels.md) did so before.
+The later promise costs a new cluster one more round, which changes every seed's trace. Fixed seed 9000000000038 then put 20 feeds on one replica, where its check allows 18.
+Those two failures held the command back until [feeds went by load](site-labels.md#by-load) and [the check of entry times](#the-check-of-entry-times) was mended.
+
+The third campaign ran 20,000 fresh seeds from 60242399069067, on a release build with both mends and the final rules. **All passed.** They made 56 simulated hours, with 82,323 excuses and 24,275 commits that needed one.
 
 | Planted in the simulator | Seeds until it was caught |
 |---|--:|
@@ -91,13 +92,51 @@ The later promise costs a new cluster one more round, which changes every seed's
 
 An excuse that names witnesses by their replicas was missed by 45 seconds of seeds, so it is planted in the witnesses' own model. Counting old answers is planted only in the log's model.
 
+## The check of entry times
+
+The manual allows an entry's time to be off by 100 ms, or by a round trip to the other clocks if that is longer. The leader's only reading had taken 300 ms, so the system kept its promise. The check counted slow links and not clogs, so it was the one to mend.
+
+| Option | Verdict |
+|---|---|
+| Ignore a reading that took long | A cluster on slow links could date nothing |
+| Allow a clog's length for five seconds after it, as for a slow link | Clogs are common and last seconds, so the check would often be blind |
+| Allow the round trip that the leader reports | The system would set its own limit |
+| **The lesser of those two** | Chosen. The simulator measures how long a clog kept a message between the leader and that peer, and the allowance ends at the leader's next prompt reading |
+
+## A second reading
+
+A model that had not written the change read the rule, and found no fault in it. It added one case that the log's model had not been given: a replica that has lost its `vote` file, and whose vote an excuse then lets count.
+The real rule holds there, since such a replica goes on from its ceiling. Taking the term from the log instead is caught.
+
+It also judged the wider check of streams that are born lost, and kept it, for these reasons.
+
+- The promise holds while only a minority of the rings is old, empty, damaged or doubled. A replica is in that minority while an open stream names a life that it has lost.
+  The check allows a gap only if a majority of the stream's own replicas was lost or doubled at the moment when it opened. That is past the promise, by the same test that limits the simulator's faults.
+- A replaced process's lives are on a disk that does not come back, so they are lost even while it runs. The earlier check took them off its list at each restart, which was a mistake.
+- Doubles alone never make that majority, since the faults keep them to a minority.
+- The allowance still ends once an answer relies on the stream, and no stream may be sealed without an answered read's record.
+
 ## On real processes
 
 In one run of the patch's drill, on a debug build and a busy machine, the cluster had been stopped for 12 s. From the command's start, it returned after 300 ms,
-a write after 364 ms, and a query of `daybook.reads` after 433 ms. The lost site's ports refused connections. One that is silent adds up to 500 ms, which was not measured.
+a write after 364 ms, and a query of `daybook.reads` after 433 ms. The lost site's ports refused connections.
+
+The final code was run once in each of two ways, as a release build of 5 + 2 nodes, with a load of 80 on 32 cores. The cluster had been stopped for 12 s.
+One client wrote and queried `daybook.reads` on the first projection, and then on the second, each time on a new connection. The times are from the command's start.
+
+| The two absent replicas | The command returned | The first write | All four requests |
+|---|--:|--:|--:|
+| Were killed | 0.30 s | 0.36 s | 0.53 s |
+| Were paused, and so silent | 0.91 s | 1.10 s | 1.70 s |
+
+## The advice of `status`
+
+A tester, a model, found that `status` named the command where it could not help. Each log replica now reports whether its disk is known to be old, and whether an open stream names a ring that it has lost.
+With too many old disks, the command is not offered. With too many lost rings, `status` says that the absent replicas may have the only copies of some records.
+The command only warns of that, since the reports do not show which replicas each stream names.
 
 ## What was left out
 
 - The command cannot see an old disk after a reboot if no projection or archive is ahead of it. Nothing can.
-- `status` goes on naming the command when lost rings make a recovery wait for the excused, and when only a replica's marker shows an old disk. A tester, a model, found both.
+- `status` cannot tell that a replica exited because an excuse was false. Its advice for any stopped log replica says to keep the folder in that case.
 - A replica remembers that its disk was empty or old only until its machine reboots. Keeping that on the disk would need a new file, and an old copy would lack it anyway.

@@ -50,12 +50,28 @@ In the simulator, 48 projections and their followers are paused at random for te
 | The first answer wins (`site-first-answer-wins`) | 18, 18, 20 | 19, 20, 22 |
 | An order for each projection (built) | 17, 16, 16 | 18, 18, 17 |
 
-**Left out: a count of feeds in the probe's answer,** which the design asked for. The shares are even by construction, but nothing holds a projection back from a crowded follower that alone answers.
+Those shares are even by construction, but nothing held a projection back from a crowded follower that alone answers.
 On a machine with a load of over 200 on 32 cores, `availability/feeds_crowd_one_follower` sampled the busiest replica twenty times. 0.6.0 had a median of 21 and a peak of 36.
-This build had a median of 15.5 and a peak of 42, and seven samples over 18. So the herd disperses sooner, and can still form.
+This build had a median of 15.5 and a peak of 42, and seven samples over 18. So the herd dispersed sooner, and could still form.
 
-**Fresh seeds that fail.** A run from 9000001000000 that was cut short found four. In 9000001000045 and 9000001000155 the busiest replica has 20 and 19 feeds for a tenth of the time, which the count of feeds should mend.
+**Fresh seeds that fail.** A run from 9000001000000 that was cut short found four. In 9000001000045 and 9000001000155 the busiest replica has 20 and 19 feeds for a tenth of the time.
 In 9000001000004 and 9000001000015 a site's replicas are slow for 36 s. Its projection tries them and leaves again until its wait has grown, and so stays on a far source for longer than the 11 s that the check allows. A projection with a far source now tries its own site every 8 s at least.
+
+### By load
+
+From cluster version 8, the answer to a probe counts the replica's other feeds. A replica is crowded at the share that it would have with one follower away, which is 16 for 48 projections.
+
+| Option | Verdict |
+|---|---|
+| Take the replica with the fewest feeds | Not built. Projections that leave a source together are all told the same counts, and would make a new herd |
+| The replica turns down a feed past its share | Not built. It gives an exact limit, but by then the projection has ended a feed that may only have been late |
+| The replica holds a place for each probe | Not built. A probe goes to every replica, so each would hold its places for the same few projections |
+| **Keep each projection's own order, and put crowded replicas last** | Chosen. A crowded one is taken after 480 ms, in which a late source mostly catches up, or after 60 ms if the connection has broken |
+
+The cost is that wait, for the feeds that find no room when two followers fall silent at once. With eight projections or fewer, or three replicas, none is ever crowded.
+
+The 400 seeds from 9000001000000 all pass, and 51 of them have the crowd. They include the two above that had failed for it.
+`availability/feeds_crowd_one_follower` ran once, on a release build with a load of about 180. The busiest replica had 14 to 20 feeds, and over 18 in two samples of twenty, which is just within its limit.
 
 ## Three regions on real processes
 
