@@ -205,6 +205,7 @@ impl Ledger {
         self.known.commit = position;
         if let Some(write) = entry.body.writes().find(|write| write.key == key::HORIZON) {
             self.horizon = key::horizon_from(write.value).expect("a horizon decodes");
+            self.timeline.horizons.insert(position, self.horizon);
         }
         let Ok(request) = Actor::decode(label.actor).person.parse() else { return };
         let attempt = TryId { request, number: label.reason.parse().unwrap_or(0) };

@@ -1,5 +1,7 @@
 //! Every error has a cause.
 
+use std::time::Duration;
+
 use daybook_format::Position;
 
 use super::transcript::{Sent, Transcript};
@@ -8,6 +10,9 @@ use super::{Ledger, TryId, Wait};
 use crate::sql::STALE;
 use crate::sql::step::{Name, Query, Step, When, Write};
 use crate::sql::views::CHARTS;
+
+/// A result that leaves sooner is not checked again. That is the manual's second, on a clock that drifts.
+const SHORTEST_HOLD: Duration = Duration::from_millis(950);
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -83,7 +88,13 @@ impl Ledger {
                     || has_rival && (was_cut_short || request.last_mark > start)
             }
             "40003" if transcript.is_first => {
-                was_cut_short && (has_id || transcript.has(|step| step.writes() || step.locks()))
+                // A result of the past expired while it waited for its batch, which has committed.
+                let has_lapsed = request.written.is_some()
+                    && wait.lasted >= SHORTEST_HOLD
+                    && matches!(*step, Step::Select(_, _, When::AsOf(at)) if at < self.horizon);
+                has_lapsed
+                    || was_cut_short
+                        && (has_id || transcript.has(|step| step.writes() || step.locks()))
             }
             "40003" => {
                 was_cut_short

@@ -1,23 +1,25 @@
 //! The tables at every position, and the answers to queries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use daybook_format::Position;
 
 use super::tables::{Row, Table, TableId, Tables};
 use super::views::{BASE, hour};
 use crate::sql::step::{Name, PADDED_KEYS, Query, Role, other};
-use crate::sql::views::UTC;
+use crate::sql::views::{Policy, UTC};
 use crate::sql::{LONG, Lines, NULL};
 
 pub struct Timeline {
     /// The tables after each client's entry, from the origin.
     states: Vec<(Position, Tables)>,
+    /// The horizon that each entry has set.
+    pub horizons: BTreeMap<Position, Position>,
 }
 
 impl Timeline {
     pub fn new(charts: i64) -> Self {
-        Self { states: vec![(Position::ORIGIN, Tables::new(charts))] }
+        Self { states: vec![(Position::ORIGIN, Tables::new(charts))], horizons: BTreeMap::new() }
     }
 
     pub fn push(&mut self, position: Position, mut tables: Tables) {
@@ -140,6 +142,12 @@ impl Timeline {
         states.any(|[(_, old), (_, new)]| {
             old.policy != new.policy || old.with_id(BASE) != new.with_id(BASE)
         })
+    }
+
+    /// Whether the policy looked up rows at `from`, and the horizon had passed that by `to`.
+    pub fn has_expired_lookups(&self, from: Position, to: Position) -> bool {
+        matches!(self.at(from).policy, Policy::InLow | Policy::InSound)
+            && self.horizons.range(..=to).next_back().is_some_and(|(_, &horizon)| from < horizon)
     }
 
     /// Whether the role could not read some table, at any time between these.

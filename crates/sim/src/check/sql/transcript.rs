@@ -179,7 +179,8 @@ impl Transcript {
         !self.is_first
             && self.role == Role::Clerk
             && self.has(|step| matches!(step, Step::Select(CHARTS, ..)))
-            && timeline.has_moved_policy(self.began.commit, now)
+            && (timeline.has_moved_policy(self.began.commit, now)
+                || timeline.has_expired_lookups(self.began.commit, now))
     }
 
     /// No statement goes by older privileges than those of this position.
