@@ -103,6 +103,8 @@ The manual allows an entry's time to be off by 100 ms, or by a round trip to the
 | Allow the round trip that the leader reports | The system would set its own limit |
 | **The lesser of those two** | Chosen. The simulator measures how long a clog kept a message between the leader and that peer, and the allowance ends at the leader's next prompt reading |
 
+That seed's trace has since changed, and passes under either check. So a test in `crates/sim/src/check/clocks.rs` stages its story. The old check fails it, with an entry 297 ms off after a round trip of 417 ms.
+
 ## A second reading
 
 A model that had not written the change read the rule, and found no fault in it. It added one case that the log's model had not been given: a replica that has lost its `vote` file, and whose vote an excuse then lets count.
@@ -115,6 +117,15 @@ It also judged the wider check of streams that are born lost, and kept it, for t
 - A replaced process's lives are on a disk that does not come back, so they are lost even while it runs. The earlier check took them off its list at each restart, which was a mistake.
 - Doubles alone never make that majority, since the faults keep them to a minority.
 - The allowance still ends once an answer relies on the stream, and no stream may be sealed without an answered read's record.
+
+## Two fixed seeds with SQL
+
+The extra round changed their traces too, and two then met a refusal that the check did not know. Neither has an excuse in it, and in both the system acts as it was designed to.
+
+| Seed | What happened | What the check now allows |
+|---|---|---|
+| 2000000000000031 | A repeat was denied its rows, since the horizon had passed the rows that their policy looked up. The manual did not list that case, and now does | That denial, only under a policy with lookups and only once the horizon has passed the first try |
+| 1000000000000198 | An `AS OF` result waited 1.2 s for its batch's `COMMIT`, and the horizon passed it. The client got `40003`, as the manual says | That error, only for such a result, after such a wait, in a request that has committed |
 
 ## On real processes
 

@@ -155,6 +155,10 @@ impl Clocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::profile::Profile;
+    use crate::run::observe;
+    use crate::workload::Program;
+    use crate::world::{Node, World};
 
     fn slowed(logs: u8, slow: &[u8]) -> Clocks {
         let mut clocks = Clocks::new(logs);
@@ -186,6 +190,32 @@ mod tests {
         };
         assert_eq!([1, 250, 900].map(|read_in| tolerance(0, read_in, 1)), [100, 250, 300]);
         assert_eq!([tolerance(1, 900, 1), tolerance(0, 900, 5_000_001)], [100, 100]);
+    }
+
+    /// The leader's only reading of one peer's clock waits in a clog, and its own clock then jumps.
+    #[test]
+    fn a_reading_that_waited_in_a_clog_may_bear_out_a_wrong_clock() {
+        let calm = |rng: &mut _| Profile {
+            logs: 3,
+            site_round_trip: Duration::ZERO,
+            ..Profile::lone_fault(rng)
+        };
+        let report = observe(World::new(1, calm, false), |world| {
+            world.start_all();
+            world.await_whole();
+            let leader = world.leader().unwrap();
+            let route @ (peer, leader) = (Node::Log((leader + 1) % 3), Node::Log(leader));
+            world.machine(peer).wall_offset_micros -= 30_000;
+            world.network.clogged.entry(route).or_default();
+            world.run_for(Duration::from_millis(50));
+            world.network.cut.insert(route);
+            world.run_for(Duration::from_millis(400));
+            world.unclog(route);
+            world.machine(leader).wall_offset_micros -= 315_000;
+            world.transact(0, Program::put(0, 0));
+            world.run_for(Duration::from_millis(50));
+        });
+        assert_eq!(report.violation, None);
     }
 
     #[test]
