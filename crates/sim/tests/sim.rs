@@ -46,8 +46,14 @@ const SELDOM_REACHED: &[&str] = &[
     "rebuild-stalled",
 ];
 const MOST_LEFT_OUT: usize = 2;
-const PINNED_SEEDS: [std::ops::Range<u64>; 3] =
-    [770..780, 910..920, EXCUSED_SEEDS.start..EXCUSED_SEEDS.start + 10];
+const PINNED_SEEDS: [std::ops::Range<u64>; 6] = [
+    665..666,
+    745..746,
+    770..780,
+    910..920,
+    1197..1198,
+    EXCUSED_SEEDS.start..EXCUSED_SEEDS.start + 10,
+];
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
