@@ -1,7 +1,6 @@
 //! The right answers, and the checks against them. One checker to a file.
 
 mod clocks;
-mod excuses;
 mod leaders;
 mod log;
 mod model;
@@ -36,7 +35,6 @@ pub fn before(position: Position, entries: u64) -> Position {
 pub struct Checker {
     pub log: log::CommittedLog,
     leaders: leaders::Leaders,
-    pub excuses: excuses::Excuses,
     pub clocks: clocks::Clocks,
     pub model: Model,
     pub tree: tree::TrueTree,
@@ -61,7 +59,6 @@ impl Checker {
         Self {
             log: log::CommittedLog::new(profile.logs),
             leaders: leaders::Leaders::default(),
-            excuses: excuses::Excuses::new(profile.logs),
             clocks: clocks::Clocks::new(profile.logs),
             model: Model::default(),
             tree: tree::TrueTree::default(),
@@ -114,16 +111,12 @@ impl Checker {
             {
                 self.transactions.committed(&entry, &self.model);
             }
-            self.excuses.committed(&entry);
             self.model.apply(&entry);
             self.tree.push(&bytes);
             self.committed_at.push(now);
             committed_term = Some(entry.header.term);
         }
         self.leaders.observe(id, replica, status, committed_term);
-        if self.excuses.observe(id, status, committed_term) {
-            *self.outcomes.entry("commit-by-excuse").or_default() += 1;
-        }
         self.clocks.note_round_trips(|peer| replica.clock_round_trip(peer));
         self.clocks.observe(id, now, wall, self.log.latest_time);
     }

@@ -220,6 +220,7 @@ impl World {
         let earlier_records = self.checker.borrow().log.record_entries;
         let earlier_time = self.checker.borrow().log.latest_time;
         self.checker.borrow_mut().observe_replica(from, replica, &after, (self.now, clocks.wall));
+        self.excuses.observe(from, &after, &mut self.checker.borrow_mut());
         // With no agreed time, the cluster's own entries take the last one's. The clocks may come to
         // agree later in the same step.
         let is_repeated = self.checker.borrow().log.latest_time == earlier_time;

@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::archives::Archives;
 use crate::caches::Contents;
 use crate::check::Checker;
+use crate::excuses::Excuses;
 use crate::faults::{Ambush, FaultKind, Undo};
 use crate::profile::{Profile, up_to};
 use crate::run::Tally;
@@ -101,6 +102,7 @@ pub struct World {
     pub ambushes: Vec<Ambush>,
     /// When the last job of a slowed disk will have ended, and the last straggler have arrived.
     pub delays_end: Time,
+    pub excuses: Excuses,
     pub tally: Tally,
     /// Whether to print each event.
     verbose: bool,
@@ -131,6 +133,7 @@ impl World {
             clients: Clients::default(),
             ambushes: Vec::new(),
             delays_end: Time::default(),
+            excuses: Excuses::new(profile.logs),
             tally: Tally::default(),
             verbose,
             events: BTreeMap::new(),

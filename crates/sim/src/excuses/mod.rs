@@ -4,6 +4,8 @@
 //! again and again among the other faults. The rest are drills in a healthy cluster, which bound the
 //! wait after each excuse.
 
+mod check;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use daybook_projection::ReadAt;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+pub use self::check::Excuses;
 use crate::faults::FaultKind;
 use crate::lone_fault::NO_PAUSE;
 use crate::profile::{Plot, Profile, millis, pick, up_to};
@@ -187,7 +190,7 @@ impl World {
         let (excuse, reason) = (excuse?, format!("the site has no power, ticket {}", id.0));
         self.note(|| format!("OPERATOR {excuse:?}"));
         *self.tally.faults.entry("excuse").or_default() += 1;
-        self.checker.borrow_mut().excuses.given.push((excuse.clone(), reason.clone()));
+        self.excuses.given.push((excuse.clone(), reason.clone()));
         others.shuffle(&mut self.rng);
         for index in others {
             let log = &mut self.logs[index];
@@ -238,10 +241,10 @@ impl World {
                 (self.checker.borrow().commit(), pick(&mut self.rng, &[0, 1, 11]));
             self.run_for(Duration::from_secs(outage));
             let is_stopped = self.checker.borrow().commit() == commit;
-            let recorded = self.checker.borrow().excuses.recorded;
+            let recorded = self.excuses.recorded;
             assert_eq!(self.excuse(&site), Ok(true), "a healthy majority was not vouched for");
             self.expect_service_soon(&live);
-            let is_recorded = self.checker.borrow().excuses.recorded > recorded;
+            let is_recorded = self.excuses.recorded > recorded;
             assert!(is_recorded, "an excuse was not recorded; the log had stopped: {is_stopped}");
             let is_sound = |world: &Self| others.iter().all(|&index| world.is_sound(index));
             assert!(self.run_until(LONGEST_WAIT * 2, is_sound), "a vouched replica stays in doubt");
