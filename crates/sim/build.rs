@@ -56,8 +56,10 @@ fn main() -> io::Result<()> {
     let mut bugs = arguments(&source, "planted(");
     bugs.retain(|bug| !["fetch-", "ring-", "cache-"].iter().any(|it| bug.starts_with(it)));
     bugs.extend(OF_CACHES);
-    // No seed makes a cut, or a donor with wrong rows. The store's own tests plant these.
-    bugs.retain(|bug| !["repair-from-any-base", "repair-ignores-tally"].contains(bug));
+    // The store's own tests plant these. No seed makes a cut, or a donor with wrong rows, and a
+    // projection applies a fresh commit point before it repairs, which hides the last.
+    let of_store = ["repair-from-any-base", "repair-ignores-tally", "repair-ahead-of-horizon"];
+    bugs.retain(|bug| !of_store.contains(bug));
     fs::write(out.join("planted_bugs.rs"), format!("{bugs:?}"))?;
     fs::write(out.join("bugs_of_caches.rs"), format!("{OF_CACHES:?}"))?;
     fs::write(out.join("scenarios.rs"), format!("{scenarios:?}"))
