@@ -362,11 +362,15 @@ reads_totals() {
   echo "$(metric proj1 store_disk_bytes) $(folder_bytes "$archives/records/1")"
 }
 
-experiment_old_reads() {
-  local before after made=0 store archive
+restart_with_small_read_window() {
   stop_children
   sed -i '/^read_window_mib/d; /^\[settings\]/a read_window_mib = 1' "$db/cluster.toml"
   start_cluster
+}
+
+experiment_old_reads() {
+  local before after made=0 store archive
+  restart_with_small_read_window
   start_trimming 0
   read -ra before < <(reads_totals)
   while ((made < reads)); do
