@@ -48,7 +48,7 @@ SCHEMA = """
 UNFILTERED = [
     "SELECT * FROM daybook.log",
     "SELECT * FROM daybook.reads",
-    "SELECT * FROM daybook.readers('public.staff', 'ann')",
+    "SELECT * FROM daybook.readers('rx', '1')",
     "SELECT * FROM daybook.changes(0)",
     "SELECT * FROM daybook.changes(0, 'rx')",
     "SELECT daybook.receipt('SELECT statement FROM daybook.reads', '{}', NULL)",
@@ -218,6 +218,9 @@ def check_statements(admin: Db, crowd: Db, alone: Db, probes: Probes, later: str
     for sql in UNFILTERED:
         refusal = told(crowd, sql)
         assert isinstance(refusal, Refusal) and "would bypass" in refusal.message, (sql, refusal)
+    # Those who read another table are listed, but not what they wrote.
+    listed = "SELECT FROM daybook.readers('public.staff', 'ann')"
+    assert not done(crowd, f"{listed} WHERE statement IS NOT NULL OR parameters IS NOT NULL").rows
 
 
 def daybook(*arguments: str | Path) -> str:
