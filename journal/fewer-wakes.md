@@ -76,3 +76,5 @@ One sync for the log and the ring would halve those writes, and is the next thin
 ## Afterwards
 
 The shared wait of lookups was taken out again, because it widened [S96](bugs/S96-answer-outlasts-revoke.md). It came back once [all replies passed one gate](one-owner-of-replies.md).
+
+The rule for leaving the links' thread and the length of a turn [were changed later](writers-turns.md), which brought the slowest 1% back down.

@@ -1,6 +1,7 @@
 //! The machine's clocks, in the cores' terms.
 
-use std::time::{Duration, SystemTime};
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant, SystemTime};
 
 use daybook_format::{Now, Time, Timestamp};
 use rustix::time::{ClockId, clock_gettime};
@@ -28,4 +29,27 @@ pub fn time() -> Time {
 /// Unlike the clocks, it leaves out the time that this thread slept or waited for a core.
 pub fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("processor time is not negative")
+}
+
+/// How long a task's thread has been on a core.
+pub(crate) struct RunningTime {
+    began: Instant,
+    thread: ThreadId,
+    cpu: Duration,
+}
+
+impl RunningTime {
+    pub fn start() -> Self {
+        Self { began: Instant::now(), thread: thread::current().id(), cpu: thread_cpu() }
+    }
+
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// The time since the last start. If a spare thread has taken the task over, all of it counts.
+    pub fn restart(&mut self) -> Duration {
+        let old = std::mem::replace(self, Self::start());
+        if self.thread == old.thread { self.cpu - old.cpu } else { self.began - old.began }
+    }
 }

@@ -7,27 +7,29 @@
 //! Writers leave that thread first. They are answered in bursts, which cross between threads
 //! cheaply, and a lookup would wait behind one at each of its steps.
 //!
+//! They come back if they overload a machine that has no core for them (see [`overload`]).
+//!
 //! Logins have threads of their own, since a handshake costs as much as dozens of requests, and
 //! thousands may come at once.
 
 mod line;
 mod need;
+mod overload;
 
 use std::io;
 use std::iter::repeat_with;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use daybook_wire::{Client, Habit, Server};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use self::line::Line;
+use self::line::{Line, Turn, Usage};
 use self::need::{Need, Shares};
-use crate::clock::thread_cpu;
+use crate::clock::RunningTime;
 use crate::descriptors::Slot;
 use crate::slice::Slice;
 
@@ -58,9 +60,22 @@ fn keep_running(runtime: Runtime) -> Handle {
     Box::leak(Box::new(runtime)).handle().clone()
 }
 
-pub(crate) struct ClientThreads {
-    links: Handle,
+/// A thread that serves clients.
+struct Counter {
+    runtime: Handle,
     line: Arc<Line>,
+}
+
+impl Counter {
+    fn open(runtime: Handle, turn: Turn) -> Self {
+        let line = Line::new(turn);
+        runtime.spawn(Arc::clone(&line).let_on());
+        Self { runtime, line }
+    }
+}
+
+pub(crate) struct ClientThreads {
+    links: Counter,
     /// Its threads share a runtime, since each runtime takes descriptors from the clients.
     logins: Handle,
     writers: Pool,
@@ -74,9 +89,8 @@ impl ClientThreads {
         let writers = Pool::start("sql", Slice::Usual, most - 1)?;
         let readers = Pool::start("sql-read", Slice::Short, if most > 1 { most } else { 0 })?;
         let logins = keep_running(runtime_of(most, "sql-login", Slice::Usual)?);
-        let (links, line) = (Handle::current(), Arc::default());
-        let this = Arc::new(Self { links, line, logins, writers, readers });
-        tokio::spawn(Arc::clone(&this.line).let_on());
+        let links = Counter::open(Handle::current(), Turn::Short);
+        let this = Arc::new(Self { links, logins, writers, readers });
         tokio::spawn(Arc::clone(&this).follow_load());
         Ok(this)
     }
@@ -105,30 +119,27 @@ impl ClientThreads {
     }
 
     /// An idle connection moves only with its next request, so the active ones are dealt evenly.
-    fn next_thread(&self, seat: Seat) -> &Handle {
+    fn next_thread(&self, seat: Seat) -> &Counter {
         let Seat::InPool { habit, used } = seat else { return &self.links };
         self.pool(habit).next_of(used)
     }
 
     /// Serves a client here for as long as it would be given the same seat, and then passes it on.
-    async fn attend(self: Arc<Self>, client: Box<Client>, seat: Seat, slot: Slot) {
-        let place = self.line.place().await;
+    async fn attend(self: Arc<Self>, client: Box<Client>, seat: Seat, line: Arc<Line>, slot: Slot) {
+        let place = line.place().await;
         let served = pin!(client.serve_while(|habit| {
             place.note(habit);
             self.seat(habit) == seat
         }));
-        let leaving = match seat {
-            Seat::WithLinks => place.hold(served).await,
-            Seat::InPool { .. } => served.await,
-        };
-        if let Some(client) = leaving {
+        if let Some(client) = place.hold(served).await {
             self.pass_on(client, slot);
         }
     }
 
     fn pass_on(self: &Arc<Self>, client: Box<Client>, slot: Slot) {
         let seat = self.seat(client.habit());
-        self.next_thread(seat).spawn(Arc::clone(self).attend(client, seat, slot));
+        let Counter { runtime, line } = self.next_thread(seat);
+        runtime.spawn(Arc::clone(self).attend(client, seat, Arc::clone(line), slot));
     }
 
     async fn follow_load(self: Arc<Self>) {
@@ -136,27 +147,32 @@ impl ClientThreads {
         let worked = || -> Vec<Duration> {
             let threads = self.writers.threads.iter().chain(&self.readers.threads);
             let threads = [&self.links].into_iter().chain(threads);
-            threads.map(|it| it.metrics().worker_total_busy_duration(0)).collect()
+            threads.map(|it| it.runtime.metrics().worker_total_busy_duration(0)).collect()
         };
-        let mut before = worked();
+        // This task is on the links' thread.
+        let (mut before, mut running) = (worked(), RunningTime::start());
         loop {
-            let (started, thread, ran) = (Instant::now(), thread::current().id(), thread_cpu());
             tokio::time::sleep(REVIEW_GAP).await;
-            let (after, elapsed) = (worked(), started.elapsed());
-            let share = |(after, before): (&Duration, Duration)| {
-                (*after - before).div_duration_f64(elapsed)
-            };
-            let shares: Vec<_> = after.iter().zip(before).map(share).collect();
+            let (after, elapsed) = (worked(), running.age());
+            let share = |time: Duration| time.div_duration_f64(elapsed);
+            let shares: Vec<_> = after.iter().zip(before).map(|(a, b)| share(*a - b)).collect();
             let (writers, readers) = shares[1..].split_at(self.writers.threads.len());
-            let links = shares[0];
-            // This task is on the links' thread. If a spare has taken over, its clock says nothing.
-            let is_same = thread::current().id() == thread;
-            let links_running = if is_same { share((&thread_cpu(), ran)) } else { links };
-            let links_reading = self.line.take_reading_time().div_duration_f64(elapsed);
-            let shares = Shares { links, links_running, links_reading, writers, readers };
-            let (writers, readers) = need.review(shares);
+            let with_links = self.links.line.take_usage();
+            let apart: Vec<Usage> =
+                self.writers.threads.iter().map(|it| it.line.take_usage()).collect();
+            let (writers, readers) = need.review(Shares {
+                links: shares[0],
+                links_running: share(running.restart()).min(shares[0]),
+                links_reading: share(with_links.reading),
+                writing: share(apart.iter().chain([&with_links]).map(|it| it.writing).sum()),
+                writers,
+                writers_running: share(apart.iter().map(|it| it.running).sum()),
+                writers_wait: apart.iter().map(|it| it.wait).fold(with_links.wait, Duration::max),
+                readers,
+            });
             self.writers.used.store(writers, Relaxed);
             self.readers.used.store(readers, Relaxed);
+            self.links.line.set_turn(if need.is_overloaded() { Turn::Long } else { Turn::Short });
             before = after;
         }
     }
@@ -170,7 +186,7 @@ enum Seat {
 }
 
 struct Pool {
-    threads: Vec<Handle>,
+    threads: Vec<Counter>,
     /// How many threads are in use.
     used: AtomicUsize,
     turn: AtomicUsize,
@@ -178,13 +194,14 @@ struct Pool {
 
 impl Pool {
     fn start(name: &str, slice: Slice, most: usize) -> io::Result<Self> {
-        let threads = repeat_with(|| runtime(name, slice).map(keep_running));
+        let threads =
+            repeat_with(|| Ok(Counter::open(keep_running(runtime(name, slice)?), Turn::Long)));
         let threads = threads.take(most).collect::<io::Result<_>>()?;
         Ok(Self { threads, used: 0.into(), turn: 0.into() })
     }
 
     /// The first `used` threads take turns.
-    fn next_of(&self, used: usize) -> &Handle {
+    fn next_of(&self, used: usize) -> &Counter {
         &self.threads[self.turn.fetch_add(1, Relaxed) % used]
     }
 }

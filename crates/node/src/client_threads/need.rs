@@ -1,5 +1,9 @@
 //! How many threads of their own the writers and the readers need. It rises quickly and falls slowly.
 
+use std::time::Duration;
+
+use super::overload::Overload;
+
 /// A thread's clients get more threads once it works for the share `busy` of the time. They give one
 /// up once the others could do all the work in the share `easy`, for several reviews.
 struct Limits {
@@ -7,9 +11,10 @@ struct Limits {
     easy: f64,
 }
 
-/// Writers wait in a line there and hold up only each other, so they may nearly fill the links' thread.
-/// One limit serves both ways, since the same work takes two threads longer than one.
+/// All the work of the links' thread. It grows slowly, since the thread does more at each wake.
 const WITH_LINKS: Limits = Limits { busy: 0.8, easy: 0.8 };
+/// Writers' own turns on that thread. With more, it falls behind whenever it has to share its core.
+const WRITING_WITH_LINKS: Limits = Limits { busy: 0.3, easy: 0.25 };
 /// Readers' own turns on that thread. Their records' messages come on top.
 const READING_WITH_LINKS: Limits = Limits { busy: 0.25, easy: 0.2 };
 const WRITERS: Limits = Limits { busy: 0.75, easy: 0.55 };
@@ -26,7 +31,13 @@ pub struct Shares<'a> {
     pub links_running: f64,
     /// The part of `links` that went to readers.
     pub links_reading: f64,
+    /// Writers' turns, on whichever thread.
+    pub writing: f64,
     pub writers: &'a [f64],
+    /// The sum of `writers`, without their waits for a core.
+    pub writers_running: f64,
+    /// How long a writer waits for the slowest of the threads that have any.
+    pub writers_wait: Duration,
     pub readers: &'a [f64],
 }
 
@@ -34,28 +45,45 @@ pub struct Need {
     writers: Count,
     readers: Count,
     full_reviews: u32,
+    overload: Overload,
 }
 
 impl Need {
     /// Takes the most that each may have.
     pub fn new(writers: usize, readers: usize) -> Self {
         let count = |most, limits| Count { threads: 0, most, limits, easy_reviews: 0 };
-        Self { writers: count(writers, WRITERS), readers: count(readers, READERS), full_reviews: 0 }
+        let (writers, readers) = (count(writers, WRITERS), count(readers, READERS));
+        Self { writers, readers, full_reviews: 0, overload: Overload::default() }
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.overload.is_on()
     }
 
     /// Returns the writers' threads and the readers'. Those with none share the links' thread.
     /// Writers are the first to leave it, and the last to come back.
     pub fn review(&mut self, shares: Shares<'_>) -> (usize, usize) {
-        let Shares { links, links_running, links_reading, writers, readers } = shares;
+        let Shares { links, links_running, links_reading, writing, writers, readers, .. } = shares;
+        // Writers would hold up many readers more than they gained.
+        let has_few_readers = self.readers.threads == 0 && links_reading < READING_WITH_LINKS.busy;
+        let is_apart = self.writers.threads > 0 && has_few_readers;
+        self.overload.review(shares.writers_wait, is_apart.then_some(shares.writers_running));
+        if self.overload.must_share() && has_few_readers {
+            self.writers.threads = 0;
+            return (0, 0);
+        }
         if self.writers.threads > 0 {
             let may_return = links_running + readers.iter().sum::<f64>() < READERS.easy;
             self.readers.review(readers, links_running > READERS.busy, may_return);
         }
-        let is_full = links > WITH_LINKS.busy || links_reading > READING_WITH_LINKS.busy;
+        let is_full = links > WITH_LINKS.busy
+            || links_reading > READING_WITH_LINKS.busy
+            || writing > WRITING_WITH_LINKS.busy;
         self.full_reviews = if is_full { self.full_reviews + 1 } else { 0 };
         let may_return = self.readers.threads == 0
             && links_reading < READING_WITH_LINKS.easy
-            && links + writers.iter().sum::<f64>() < WITH_LINKS.easy;
+            && writing < WRITING_WITH_LINKS.easy
+            && links + writing < WITH_LINKS.easy;
         self.writers.review(writers, self.full_reviews >= FULL_REVIEWS, may_return);
         (self.writers.threads, self.readers.threads)
     }
@@ -91,8 +119,30 @@ impl Count {
 mod tests {
     use super::*;
 
+    const LONG_WAIT: Duration = Duration::from_millis(4);
+    const IDLE: Shares<'_> = Shares {
+        links: 0.0,
+        links_running: 0.0,
+        links_reading: 0.0,
+        writing: 0.0,
+        writers: &[],
+        writers_running: 0.0,
+        writers_wait: Duration::ZERO,
+        readers: &[],
+    };
+
     /// The threads in use after each review, for writes and reads that would each fill so many.
-    fn follow(need: &mut Need, (writes, reads): (f64, f64), reviews: usize) -> Vec<(usize, usize)> {
+    fn follow(need: &mut Need, load: (f64, f64), reviews: usize) -> Vec<(usize, usize)> {
+        follow_on(f64::INFINITY, need, load, reviews)
+    }
+
+    /// The same, if the writers' own threads can get only so many cores.
+    fn follow_on(
+        cores: f64,
+        need: &mut Need,
+        (writes, reads): (f64, f64),
+        reviews: usize,
+    ) -> Vec<(usize, usize)> {
         let review = |_| {
             let mut links = 0.05;
             let mut spread = |load: f64, threads: usize| {
@@ -103,7 +153,17 @@ mod tests {
             let writers = &spread(writes, need.writers.threads);
             let readers = &spread(reads, need.readers.threads);
             let links = f64::min(links, 1.0);
-            need.review(Shares { links, links_running: links, links_reading, writers, readers })
+            let is_full = *writers.first().unwrap_or(&links) == 1.0 && writes > 0.0;
+            need.review(Shares {
+                links,
+                links_running: links,
+                links_reading,
+                writing: writes.min(writers.len().max(1) as f64),
+                writers,
+                writers_running: writers.iter().sum::<f64>().min(cores),
+                writers_wait: if is_full { LONG_WAIT } else { Duration::ZERO },
+                readers,
+            })
         };
         (0..reviews).map(review).collect()
     }
@@ -114,7 +174,7 @@ mod tests {
         let mut writers = |load, reviews| {
             Vec::from_iter(follow(&mut need, (load, 0.0), reviews).iter().map(|it| it.0))
         };
-        assert_eq!(writers(0.7, 3), [0, 0, 0]);
+        assert_eq!(writers(0.28, 3), [0, 0, 0]);
         assert_eq!(writers(3.0, 6), [0, 1, 2, 3, 5, 5]);
         assert_eq!(writers(20.0, 2), [8, 8]);
         let falling = writers(0.1, 80);
@@ -122,15 +182,15 @@ mod tests {
     }
 
     #[test]
-    fn writers_may_fill_more_of_the_links_thread_than_readers() {
+    fn writers_leave_the_links_thread_once_they_or_the_readers_take_their_share() {
         let settled = |load| follow(&mut Need::new(2, 2), load, 30)[29];
-        assert_eq!([(0.55, 0.15), (0.65, 0.15), (0.1, 0.5)].map(settled), [(0, 0), (1, 0), (1, 1)]);
+        assert_eq!([(0.28, 0.15), (0.35, 0.15), (0.1, 0.5)].map(settled), [(0, 0), (1, 0), (1, 1)]);
     }
 
     #[test]
     fn a_moment_s_rush_moves_no_writers() {
         let mut need = Need::new(2, 2);
-        for load in [0.6, 2.0].repeat(10) {
+        for load in [0.2, 2.0].repeat(10) {
             assert_eq!(follow(&mut need, (load, 0.0), 1), [(0, 0)]);
         }
     }
@@ -146,13 +206,7 @@ mod tests {
     #[test]
     fn readers_stay_with_links_that_only_wait_for_a_core() {
         let mut need = Need::new(1, 2);
-        let shares = || Shares {
-            links: 0.9,
-            links_running: 0.3,
-            links_reading: 0.0,
-            writers: &[1.0],
-            readers: &[],
-        };
+        let shares = || Shares { links: 0.9, links_running: 0.3, writers: &[1.0], ..IDLE };
         assert_eq!([(); 4].map(|()| need.review(shares()))[1..], [(1, 0); 3]);
     }
 
@@ -176,6 +230,33 @@ mod tests {
     }
 
     #[test]
+    fn writers_that_are_short_of_cores_share_the_links_thread_and_try_their_own_now_and_then() {
+        let counts = follow_on(0.75, &mut Need::new(2, 2), (3.0, 0.1), 1000);
+        let spells = Vec::from_iter(counts.chunk_by(|one, next| (one.0 == 0) == (next.0 == 0)));
+        assert!(spells.len() > 10, "{counts:?}");
+        assert!(counts.iter().filter(|it| it.0 == 0).count() > 900, "{counts:?}");
+    }
+
+    #[test]
+    fn writers_keep_their_threads_if_those_have_cores_or_keep_up_or_leave_many_readers_room() {
+        for (cores, load) in [(1.0, (3.0, 0.1)), (0.75, (0.9, 0.1)), (0.75, (3.0, 0.3))] {
+            let counts = follow_on(cores, &mut Need::new(1, 2), load, 300);
+            assert!(counts[2..].iter().all(|it| it.0 == 1), "{cores}, {load:?}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn the_backlog_after_a_stall_is_no_overload_and_an_overload_ends_with_its_waits() {
+        let mut need = Need::new(1, 1);
+        let mut after = |writes, reviews| {
+            let threads = follow_on(0.75, &mut need, (writes, 0.1), reviews)[reviews - 1].0;
+            (need.is_overloaded(), threads)
+        };
+        assert_eq!([after(0.8, 9), after(2.0, 4), after(0.8, 1)], [(false, 1); 3]);
+        assert_eq!([after(2.0, 5), after(0.8, 3)], [(true, 0), (false, 1)]);
+    }
+
+    #[test]
     fn a_steady_load_moves_no_connections() {
         let loads = || (0..60).map(|tenths| f64::from(tenths) / 10.0);
         for load in loads().flat_map(|writes| loads().map(move |reads| (writes, reads))) {
@@ -188,13 +269,7 @@ mod tests {
     fn one_busy_connection_keeps_the_others_spread_out() {
         let mut need = Need::new(4, 4);
         follow(&mut need, (1.0, 0.0), 2);
-        let shares = || Shares {
-            links: 0.0,
-            links_running: 0.0,
-            links_reading: 0.0,
-            writers: &[1.0, 0.0, 0.0, 0.0],
-            readers: &[],
-        };
+        let shares = || Shares { writing: 1.0, writers: &[1.0, 0.0, 0.0, 0.0], ..IDLE };
         let counts: Vec<_> = (0..30).map(|_| need.review(shares()).0).collect();
         assert_eq!(counts[2..], [4; 28]);
     }
