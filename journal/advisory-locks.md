@@ -21,16 +21,31 @@ A restore needs no code of its own. A lock names the position at which it was fo
 
 Waiters look at their own projection's state, after pauses that double from 2 to 100 ms. An order among them would cost an entry for each waiter, and migrations do not need one.
 
+## A fence for one connection was not enough
+
+We had assumed that a lock's holder writes on the connection that has the lock. The first test with two real Rails deployments committed both migrations.
+Active Record 6.1 opens a second connection for its lock. An ordinary migration was still safe, since it inserts its version under a primary key in the same transaction. One with `disable_ddl_transaction!` was not. PostgreSQL keeps the lock through a freeze, so there it is safe.
+
+| Option | Cost |
+|---|---|
+| Document it | The one framework that the locks were built for stays exposed |
+| Let every session of that role and address read the lock's key | An application that holds a lock all day would have no straight path, and each unlock would make its writes run again |
+| Let a takeover count as a change of schema | Every open write runs again, once for each takeover. Each commit compares two numbers in memory |
+
+We chose the last. Every write has already read the schema's key, so none from before the takeover can commit. The first later run on the old holder's projection finds the lost lock, and ends that role's sessions from the same address.
+That projection has been silent for 15 s, so its clients expect to reconnect. A holder's own writes still read the lock's key, which is what stops one that was in doubt from committing after an ordinary unlock.
+
 ## The check
 
 In the simulator, three clients race under one lock. Each counts the rows of a table with no key, and inserts the next number in a later transaction, so only the fence prevents a duplicate. The holder's projection is paused until another has taken over, and half the time the leader dies too.
-Two bugs are planted: a fence that looks at the snapshot but is not certified, and one that is certified but lets the second run through.
+Two bugs are planted. Random seeds catch a fence that is left out. A scenario with two connections catches a takeover that leaves the schema's key alone.
 
 ## What the real tools showed
 
 The review's list of gaps was not the whole of it.
 
 - **Active Record took `DEFAULT 'open'` for no default, with no error.** It recognises a literal only by the cast that PostgreSQL prints after it. Knex's `columnInfo` showed the difference first. The catalogs now print that cast. Dumps are unchanged.
+- **`drizzle-kit pull` took an array for a scalar, and both it and Active Record misread checks,** again with no error. `attndims` was always 0, and `pg_get_constraintdef` lacked PostgreSQL's second pair of brackets. The test therefore compares what each tool reads back, and not only the dump.
 - **drizzle-kit names each identity's sequence, and spells out its `MAXVALUE`,** in `CREATE TABLE`. Both were refused.
 - **`->>` on `json` would have made `'{...}' ->> 'a'` ambiguous,** as it is in PostgreSQL, and broken stored views. An operand with no type still means `jsonb`.
 

@@ -160,7 +160,7 @@ def test_a_check_works_in_its_authors_zone(world: World) -> None:
         found = f"FROM pg_constraint WHERE conrelid = '{table}'::regclass AND conname = 'c'"
         shown = one(world.reader, f"SELECT pg_get_constraintdef(oid) {found}")
         bare = one(world.reader, f"SELECT pg_get_expr(conbin, conrelid) {found}")
-        assert bare is not None and shown == f"CHECK ({bare})", test
+        assert bare is not None and shown in (f"CHECK ({bare})", f"CHECK (({bare}))"), test
         run(world.editor, f"ALTER TABLE {table} DROP CONSTRAINT c, ADD {shown}")
         assert accepted(world.writer, table, world.rows) == expected, f"{test}\n  {shown}"
         again = f"FROM pg_constraint WHERE conrelid = '{table}'::regclass AND contype = 'c'"

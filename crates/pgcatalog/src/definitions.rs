@@ -113,12 +113,21 @@ pub fn default(listing: Listing, table: &Table, column: &Column) -> Result<Strin
 /// PostgreSQL prints a default that is a quoted literal with its type. Active Record and others
 /// take one without for an expression, and so for no default.
 fn with_type(listing: Listing, default: String, ty: Type) -> String {
-    use ast::{Expr, Value::SingleQuotedString, ValueWithSpan};
-    let Ok(Expr::Value(ValueWithSpan { value: SingleQuotedString(literal), .. })) =
-        parse_expr(&default)
-    else {
-        return default;
+    use ast::Value::{DollarQuotedString, EscapedStringLiteral, SingleQuotedString};
+    let literal = match parse_expr(&default) {
+        Ok(ast::Expr::Nested(inner))
+            if matches!(*inner, ast::Expr::Function(_) | ast::Expr::Value(_)) =>
+        {
+            return with_type(listing, default[1..default.len() - 1].to_owned(), ty);
+        }
+        Ok(ast::Expr::Value(written)) => match written.value {
+            SingleQuotedString(text) | EscapedStringLiteral(text) => text,
+            DollarQuotedString(quoted) => quoted.value,
+            _ => return default,
+        },
+        _ => return default,
     };
+    let default = format!("'{}'", literal.replace('\'', "''"));
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
     let is_decimal = literal.split_once('.').is_some_and(|it| is_digits(it.0) && is_digits(it.1));
     match ty.base() {
@@ -136,6 +145,18 @@ fn with_type(listing: Listing, default: String, ty: Type) -> String {
 pub fn domain_default(listing: Listing, domain: &Domain) -> Result<Option<String>> {
     let Some(text) = &domain.value.default else { return Ok(None) };
     shown(listing, text, |it| it.domain_default(domain, text)).map(Some)
+}
+
+/// Unless it is asked for a pretty one, PostgreSQL gives an operator brackets of its own. Active Record
+/// and drizzle-kit look for those.
+pub fn check_clause(listing: Listing, test: String, is_pretty: bool) -> String {
+    use ast::Expr::{Function, Identifier, Nested, Value};
+    let is_whole =
+        || matches!(parse_expr(&test), Ok(Identifier(_) | Value(_) | Function(_) | Nested(_)));
+    match is_pretty || listing.dump.is_some() || is_whole() {
+        true => format!("CHECK ({test})"),
+        false => format!("CHECK (({test}))"),
+    }
 }
 
 /// A check's condition.
@@ -179,6 +200,7 @@ pub fn constraint(
     listing: Listing,
     table: &Table,
     constraint: &Constraint,
+    is_pretty: bool,
 ) -> Result<Option<String>> {
     let text = match constraint {
         Constraint::Key(index) => {
@@ -190,7 +212,7 @@ pub fn constraint(
                 include_clause(table, index)
             )
         }
-        Constraint::Check(own) => format!("CHECK ({})", check(listing, table, own)?),
+        Constraint::Check(own) => check_clause(listing, check(listing, table, own)?, is_pretty),
         Constraint::Foreign(foreign) => {
             let Some((parent, places)) = listing.parent(foreign) else { return Ok(None) };
             let on = |event, chosen| match chosen {

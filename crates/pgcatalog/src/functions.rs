@@ -86,15 +86,16 @@ pub static FUNCTIONS: &[Function] = &[
     function("pg_get_indexdef", &[Oid], Text, index_definition),
     function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition),
     function("pg_get_constraintdef", &[Oid, Bool], Text, |listing, args| {
+        let is_pretty = args.get(1).is_some_and(Value::is_true);
         if let Some(defined) = listing.holder(int(&args[0])).and_then(|it| it.as_type())
             && let Some((_, check)) = domain_checks(defined).find(|it| it.0 == int(&args[0]))
             && let Some(domain) = defined.as_domain()
         {
             let test = definitions::domain_check(listing, domain, check)?;
-            return Ok(format!("CHECK ({test})").into());
+            return Ok(definitions::check_clause(listing, test, is_pretty).into());
         }
         let found = listing.constraint(int(&args[0]));
-        let text = found.map(|(table, it)| definitions::constraint(listing, table, &it));
+        let text = found.map(|(table, it)| definitions::constraint(listing, table, &it, is_pretty));
         Ok(text.transpose()?.flatten().into())
     })
     .last_optional(),
@@ -104,6 +105,8 @@ pub static FUNCTIONS: &[Function] = &[
         Ok(text.flatten().map(|text| format!(" {text};")).into())
     })
     .last_optional(),
+    // Daybook's own, beneath `information_schema.columns`.
+    function("pg_identity_of", &[Oid, Name], Type::TEXT_ARRAY, identity_options),
     function("pg_get_serial_sequence", &[Text, Text], Text, serial_sequence),
     function("has_table_privilege", &[RegClass, Text], Bool, has_table_privilege),
     function("has_table_privilege", &[Unknown, RegClass, Text], Bool, has_table_privilege),
@@ -210,6 +213,16 @@ fn serial_sequence(listing: Listing, args: &[Value]) -> Result<Value> {
         Some(QualifiedName::new(&table.schema, sequence.name).quoted())
     });
     Ok(name.into())
+}
+
+/// An identity's start, increment, greatest value and least value.
+fn identity_options(listing: Listing, args: &[Value]) -> Result<Value> {
+    let table = listing.relation(int(&args[0])).and_then(|found| found.as_table());
+    let sequence = table.and_then(|it| Sequence::of(it, &it.columns[it.place(text(&args[1]))?]));
+    let Some(identity) = sequence.filter(Sequence::is_internal) else { return Ok(Value::Null) };
+    let (least, greatest) = identity.bounds();
+    let options = [identity.start, identity.increment, greatest, least];
+    Ok(Vec::from_iter(options.map(|number| Value::from(number.to_string()))).into())
 }
 
 /// In the smallest unit that needs fewer than 10,240, rounded half away from zero.

@@ -37,6 +37,11 @@ SELECT pg_schema_name(relnamespace) AS schemaname, relname AS sequencename,
        END AS last_value
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid;
 
+CREATE VIEW pg_catalog.pg_stat_user_indexes AS
+SELECT indrelid AS relid, indexrelid, pg_schema_name(t.relnamespace) AS schemaname, t.relname,
+       i.relname AS indexrelname
+FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
+
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
        rolreplication AS userepl, rolbypassrls AS usebypassrls, rolpassword AS passwd,
@@ -92,7 +97,11 @@ SELECT current_database() AS table_catalog, pg_schema_name(relnamespace) AS tabl
        END AS identity_generation,
        CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
        CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
-       CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
+       CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable,
+       (pg_identity_of(c.oid, attname))[1] AS identity_start,
+       (pg_identity_of(c.oid, attname))[2] AS identity_increment,
+       (pg_identity_of(c.oid, attname))[3] AS identity_maximum,
+       (pg_identity_of(c.oid, attname))[4] AS identity_minimum, 'NO' AS identity_cycle
 FROM pg_class c
 JOIN (SELECT attrelid, attname, attnum, attidentity, attgenerated, attnotnull OR typnotnull AS attnotnull,
              CASE typtype WHEN 'd' THEN typbasetype ELSE atttypid END AS atttypid,

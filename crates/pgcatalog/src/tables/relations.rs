@@ -37,7 +37,7 @@ pub(super) const TABLES: &[Declaration] = &[
         name: "pg_attribute",
         oid: 1249,
         columns: "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
-            attnum int2, attndims int4 = 0, atttypmod int4, attstorage char, attcompression char =,
+            attnum int2, attndims int4, atttypmod int4, attstorage char, attcompression char =,
             attnotnull bool, atthasdef bool, atthasmissing bool = f, attidentity char,
             attgenerated char, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
             attcollation oid, attacl text[], attoptions text[] = null,
@@ -202,6 +202,7 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
         column.domain.map_or(ty.oid().into(), oid_of),
         ty.size(),
         attnum(column),
+        i64::from(ty.is_array()),
         if column.domain.is_some() { -1 } else { ty.typmod() },
         storage(ty),
         column.not_null,
@@ -217,7 +218,7 @@ fn attribute_row(relation: Oid, column: &Column, acl: Value) -> Row {
 /// A cell that no column has any more. pg_dump stops at a gap in the numbers.
 fn dropped_row(relation: Oid, number: i64) -> Row {
     let name = format!("........pg.dropped.{number}........");
-    row![relation, name, 0, -1, number, -1, "p", false, false, "", "", true, 0, Value::Null]
+    row![relation, name, 0, -1, number, 0, -1, "p", false, false, "", "", true, 0, Value::Null]
 }
 
 fn defaults(listing: Listing<'_>) -> Rows<'_> {

@@ -228,7 +228,16 @@ impl Binder<'_> {
         self.apply(Function::resolve(name, &types_of(&args))?, args)
     }
 
-    pub(super) fn operator(&mut self, symbol: &str, args: Vec<Typed>) -> Result<Typed> {
+    pub(super) fn operator(&mut self, symbol: &str, mut args: Vec<Typed>) -> Result<Typed> {
+        let is_named = |ty: Type| ty.is_oid() && ty != Type::Oid;
+        // Such a value would fit two of the signatures equally well.
+        if symbol == "||" && args.iter().all(|arg| !arg.ty.is_array()) {
+            for arg in args.iter_mut().filter(|arg| is_named(arg.ty)) {
+                self.check_seventh_has(true, "|| on an object's name")?;
+                let expr = self.coerce(arg.clone(), Type::Text, Coercion::Explicit)?;
+                *arg = Typed { expr, ty: Type::Text };
+            }
+        }
         let reads_json = symbol.starts_with("->") && args[0].ty == Type::Json;
         self.check_seventh_has(reads_json, "reading a part of json")?;
         self.apply(Function::operator(symbol, &types_of(&args))?, args)

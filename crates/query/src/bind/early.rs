@@ -1,6 +1,6 @@
-//! The system relations as a view of 0.2.0 or earlier saw them. Its `*` must keep its columns.
+//! The system relations as a view of an earlier release saw them. Its `*` must keep its columns.
 //!
-//! 0.3.0 changed these two. A release that changes another must do the same for the views before it.
+//! 0.3.0 changed two of the tables. A release that changes another must do the same for the views before it.
 
 use super::scope::Column;
 
@@ -23,4 +23,14 @@ pub(super) fn restore_columns(relation: &str, columns: &mut Vec<Column>) {
         }),
         _ => {}
     }
+}
+
+/// `*` leaves out the columns that a system view has gained since its release. Only a statement may name them.
+pub(super) fn hide_later_columns(view: &str, columns: &mut Vec<Column>, is_statement: bool) {
+    columns.retain_mut(|column| {
+        column.hidden = view == "columns"
+            && column.name.starts_with("identity_")
+            && column.name != "identity_generation";
+        is_statement || !column.hidden
+    });
 }

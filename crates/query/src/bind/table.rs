@@ -130,7 +130,10 @@ impl Binder<'_> {
     ) -> Result<(Node, Scope)> {
         let (written, (schema, name)) = (name, qualified_name(name)?);
         let schema = schema.as_deref();
-        self.check_seventh_has(matches!(&*name, "pg_locks" | "pg_sequences"), &name)?;
+        self.check_seventh_has(
+            matches!(&*name, "pg_locks" | "pg_sequences" | "pg_stat_user_indexes"),
+            &name,
+        )?;
         let with_query = if schema.is_none() { self.use_cte(&name)? } else { None };
         self.start_mention(Some(written));
         if let Some(query) = with_query {
@@ -185,15 +188,12 @@ impl Binder<'_> {
             ) {
                 (Some(sql), _) => {
                     self.note_mention(Read::System, &name);
-                    self.view(
-                        OpenView {
-                            id: None,
-                            catalog: None,
-                            path: SearchPath::default(),
-                            zone: None,
-                        },
-                        sql,
-                    )?
+                    let path = SearchPath::default();
+                    let mut query =
+                        self.view(OpenView { id: None, catalog: None, path, zone: None }, sql)?;
+                    let is_statement = self.purpose() == super::Purpose::Statement;
+                    super::early::hide_later_columns(&name, &mut query.columns, is_statement);
+                    query
                 }
                 (None, Some(table)) => {
                     self.note_mention(Read::System, &name);

@@ -104,6 +104,7 @@ pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Parsed> {
     conflict::move_expressions(&mut tokens);
     respell::random_uuids(&mut tokens);
     tuning::drop_options(&mut tokens);
+    respell::drop_index(&mut tokens);
     respell::table_as(&mut tokens);
     respell::refuse_dropped_words(&tokens)?;
     respell::refuse_dropped_interval(&tokens)?;

@@ -349,6 +349,13 @@ pub(super) fn random_uuids(tokens: &mut Vec<TokenWithSpan>) {
     }
 }
 
+/// Takes the `CONCURRENTLY` out of `DROP INDEX`, which makes nobody wait in any case.
+pub(super) fn drop_index(tokens: &mut Vec<TokenWithSpan>) {
+    if starts_with(tokens, "drop index concurrently") {
+        tokens.remove(2);
+    }
+}
+
 /// The parser lacks `GRANT ALL (a, b)`, so each privilege of a column gets the list.
 pub(super) fn all_on_columns(tokens: &mut Vec<TokenWithSpan>) {
     if !(starts_with(tokens, "grant all") || starts_with(tokens, "revoke all")) {

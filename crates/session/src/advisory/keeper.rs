@@ -7,11 +7,10 @@ use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{Label, Position};
 use daybook_projection::Transaction;
 use daybook_runtime::{sleep, timeout};
-use daybook_store::Reader;
 use daybook_value::Result;
 use daybook_write::commit_error;
 
-use super::{Claims, Holder, REASON, record};
+use super::{Claims, REASON, record};
 use crate::Engine;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -29,7 +28,8 @@ impl Engine {
             if is_idle(&locks.claims.lock()) {
                 locks.changed.notified().await;
             }
-            if let Err(error) = self.renew_and_free().await.and(self.end_deposed_sessions()) {
+            let renewed = self.renew_and_free().await;
+            if let Err(error) = self.end_deposed_sessions(&self.0.projection.view()).and(renewed) {
                 tracing::debug!(%error, "advisory locks were not kept");
             }
             sleep(REST).await;
@@ -63,24 +63,6 @@ impl Engine {
             (Position::ORIGIN, Label { reason: REASON, ..Label::default() }, OWN_WAIT_LIMIT);
         shared.projection.transact(terms, work).await.map_err(commit_error)?.0?;
         shared.advisory.claims.lock().abandoned.drain(..abandoned.len());
-        Ok(())
-    }
-
-    fn end_deposed_sessions(&self) -> Result<()> {
-        // In this order, a lock that is being freed is never missing from the one and held in the other.
-        let latest = self.0.projection.view().latest();
-        let claims = self.0.advisory.claims.lock().by_session.clone();
-        for (session, own) in claims {
-            for (id, claim) in own {
-                if claim.held_at.is_some_and(|held_at| held_at <= latest.position())
-                    && !Holder::of(id, &latest)?
-                        .is_some_and(|it| it.is(self.0.process(), claim.token))
-                    && let Some(caller) = self.0.callers.get(session)
-                {
-                    caller.depose(id);
-                }
-            }
-        }
         Ok(())
     }
 }

@@ -1,16 +1,17 @@
 //! Session advisory locks. Each is a key in the log that names its holder, so it outlives the leader.
 //!
 //! A projection keeps its holders' locks by renewing a lease, and others take over once that has
-//! lapsed. No clock bears on safety: every write by a holder also reads its locks' keys, so the leader
-//! refuses a write that would follow a takeover. That read is the *fence*.
+//! lapsed. No clock bears on safety, since the [`fence`] stops any write that would follow a takeover.
 
 mod calls;
+mod fence;
 mod keeper;
 mod record;
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use daybook_format::probe::planted;
@@ -42,6 +43,8 @@ pub(crate) struct AdvisoryLocks {
     claims: Mutex<Claims>,
     /// Wakes the keeper.
     changed: Notify,
+    /// The sessions that lost a lock up to the change of schema at this position have been ended.
+    checked_schema: AtomicU64,
 }
 
 #[derive(Default)]
@@ -50,6 +53,10 @@ struct Claims {
     /// Locks that no session wants, and whose keys may still name this process. Each has its token.
     abandoned: Vec<(LockId, u64)>,
     last_token: u64,
+    /// Counts the changes of any claim's `held_at`.
+    changes: u64,
+    /// The sessions that have been ended for the loss of a lock, each with that lock.
+    deposed: BTreeMap<u32, LockId>,
 }
 
 #[derive(Clone, Copy)]
@@ -126,10 +133,13 @@ impl Taking<'_> {
         let (shared, session) = (&*caller.engine.0, caller.key.session);
         let (process, label) = (shared.process(), Label { actor, reason: REASON, request_id: "" });
         let take = |txn: &mut Transaction| -> Result<bool> {
-            if let Some(holder) = Holder::of(id, txn)?.filter(|it| !it.is(process, token))
-                && shared.must_respect((id, &holder), txn, txn.snapshot())?
-            {
-                return Ok(false);
+            if let Some(holder) = Holder::of(id, txn)?.filter(|it| !it.is(process, token)) {
+                if shared.must_respect((id, &holder), txn, txn.snapshot())? {
+                    return Ok(false);
+                }
+                if holder.process != *process && !planted("sql-advisory-takeover-passes-unseen") {
+                    fence::refuse_earlier_runs(txn)?;
+                }
             }
             let (after, now) = (txn.position(), shared.log_time());
             Holder { process: process.clone(), session, token, after }.take(id, txn)?;
@@ -188,9 +198,11 @@ impl Caller {
     }
 
     fn set_held_at(&self, id: LockId, held_at: Option<Position>) {
-        if let Some(claim) = self.advisory().claims.lock().get(self.key.session, id) {
-            claim.held_at = held_at;
-        }
+        let mut claims = self.advisory().claims.lock();
+        claims.get(self.key.session, id).into_iter().for_each(|claim| claim.held_at = held_at);
+        // It may have been taken over already, and passed over by the last check.
+        claims.changes += 1;
+        self.advisory().checked_schema.store(0, SeqCst);
     }
 
     /// The keeper then frees a lock that `may_be_logged`.
@@ -218,6 +230,9 @@ impl Caller {
     /// Call when the session ends.
     pub fn abandon_advisory_locks(&self) {
         self.claims().into_keys().for_each(|id| self.forget_claim(id, true));
+        if self.is_terminated.load(SeqCst) {
+            self.advisory().claims.lock().deposed.remove(&self.key.session);
+        }
     }
 
     /// Undoes one taking of a lock. Returns false if the session does not hold it.
@@ -258,50 +273,10 @@ impl Caller {
         let freed = shared.projection.transact((floor, label, limit), find_lost).await;
         let lost = freed.ok().and_then(|(lost, _)| lost.ok());
         if let Some(Some(id)) = lost {
-            // Its claims stay, so that the fence stops whatever it still tries to commit.
-            locks.iter().for_each(|&(id, claim)| self.set_held_at(id, claim.held_at));
             return Err(self.depose(id));
         }
         locks.iter().for_each(|&(id, _)| self.forget_claim(id, lost.is_none()));
         Ok(())
-    }
-
-    /// Call before a run is proposed. It then commits only if the session still has all of its locks.
-    #[inline]
-    pub fn fence(&self, txn: &Transaction) -> Result<()> {
-        match self.has_advisory_locks.load(Relaxed) && txn.has_writes() {
-            true => self.read_own_locks(txn),
-            false => Ok(()),
-        }
-    }
-
-    #[cold]
-    fn read_own_locks(&self, txn: &Transaction) -> Result<()> {
-        let reader: &dyn Reader = match planted("sql-advisory-fence-is-not-certified") {
-            true => txn.snapshot(),
-            false => txn,
-        };
-        for (id, claim) in self.claims() {
-            let is_own = |holder: Holder| holder.is(self.engine.0.process(), claim.token);
-            // A run from before the lock was taken conflicts with that, and is made again.
-            if !Holder::of(id, reader)?.is_some_and(is_own)
-                && claim.held_at.is_none_or(|held_at| held_at <= txn.position())
-                && !planted("sql-advisory-deposed-holder-writes")
-            {
-                return Err(self.depose(id));
-            }
-        }
-        Ok(())
-    }
-
-    /// Ends the session, since its client would otherwise go on as if it had the lock.
-    fn depose(&self, id: LockId) -> SqlError {
-        tracing::warn!(role = self.name, "ending a session whose advisory lock was taken over");
-        self.terminate();
-        let message = format!("terminating connection: advisory lock {id} has been taken over");
-        SqlError::new(SqlState::ADMIN_SHUTDOWN, message)
-            .with_detail("Its projection could not renew it in time.")
-            .with_hint("Connect again, take the lock, and look at what its other holder has done.")
     }
 }
 

@@ -106,7 +106,6 @@ impl Holder {
     }
 
     /// Every lock that has a key, in force or not.
-    #[expect(dead_code, reason = "no table shows them yet")]
     pub fn all(reader: &dyn Reader) -> Result<Vec<(LockId, Self)>> {
         let range = KeyRange::prefixed(&[&ADVISORY_LOCKS.prefix()[..], &[LOCK]].concat());
         let (mut locks, mut all) = (reader.scan(&range)?, Vec::new());

@@ -4,6 +4,7 @@
 mod dump;
 mod functions;
 mod loads;
+mod locks;
 mod old_lookups;
 mod policies;
 mod read_log;
@@ -46,8 +47,14 @@ struct SessionTable {
     rows: fn(&SessionHost<'_>, &[Value], &Bounds, &mut Emit<'_>) -> Result<()>,
 }
 
-static TABLES: &[SessionTable] =
-    &[functions::SETTINGS, functions::KEYWORDS, sessions::ACTIVITY, dump::OPTIONS, dump::SEQUENCE];
+static TABLES: &[SessionTable] = &[
+    functions::SETTINGS,
+    functions::KEYWORDS,
+    sessions::ACTIVITY,
+    dump::OPTIONS,
+    dump::SEQUENCE,
+    locks::LOCKS,
+];
 
 struct SessionFunction {
     schema: &'static str,

@@ -110,7 +110,7 @@ pub static KNOWN: &[Known] = &[
     ),
     reported("in_hot_standby", "off", Rule::Fixed),
     reported("integer_datetimes", "on", Rule::Fixed),
-    reported("IntervalStyle", "postgres", Rule::Met(&[])),
+    reported("IntervalStyle", "postgres", Rule::Parsed(interval_style)),
     reported("is_superuser", "off", Rule::Fixed),
     setting("jit", "off", EITHER),
     setting("lc_collate", "C", Rule::Fixed),
@@ -232,6 +232,16 @@ fn client_min_messages(settings: &mut Settings, value: &str) -> Result<Text> {
         _ => return Err(invalid(value, "notice, warning or error")),
     };
     Ok(level.into())
+}
+
+fn interval_style(settings: &mut Settings, value: &str) -> Result<Text> {
+    let style = value.to_ascii_lowercase();
+    if !["postgres", "iso_8601"].contains(&&*style) {
+        return Err(SqlError::unsupported(format!("IntervalStyle = '{value}'"))
+            .with_hint("Use postgres or iso_8601."));
+    }
+    settings.has_iso_intervals = style == "iso_8601";
+    Ok(style.into())
 }
 
 fn partial_dump(settings: &mut Settings, value: &str) -> Result<Text> {

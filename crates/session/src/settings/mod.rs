@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use daybook_catalog::{LoginMethod, ReadLogMode, ReadRate, SearchPath};
 use daybook_format::Position;
-use daybook_value::{Result, SqlError, SqlState, Text, TimeZone};
+use daybook_value::{Context, Result, SqlError, SqlState, Text, TimeZone, Timestamp};
 
 use self::known::{KNOWN, Known, PERSON, REASON, REQUEST_ID, Rule};
 pub use self::known::{POSITION, READ_ONLY, READ_ONLY_DEFAULT, SERVER_VERSION};
@@ -37,6 +37,7 @@ pub struct Settings {
     /// The one that `SET ROLE` has taken.
     role: Option<ActingRole>,
     pub zone: TimeZone,
+    has_iso_intervals: bool,
     pub search_path: SearchPath,
     pub request_id: Text,
     pub reason: Text,
@@ -78,6 +79,7 @@ impl Default for Settings {
             custom_bytes: 0,
             role: None,
             zone: TimeZone::default(),
+            has_iso_intervals: false,
             search_path: SearchPath::default(),
             request_id: Text::default(),
             reason: Text::default(),
@@ -109,6 +111,12 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// What values are read and written with.
+    pub fn context(&self, now: Timestamp) -> Context {
+        let (zone, sends_iso_intervals) = (self.zone.clone(), self.has_iso_intervals);
+        Context { zone, now, names: None, sends_iso_intervals }
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.read_only.unwrap_or(self.is_read_only_by_default)
     }

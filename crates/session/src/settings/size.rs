@@ -8,16 +8,6 @@ use super::Settings;
 const ENTRY_BYTES: usize = 64;
 
 impl Settings {
-    /// What values are read and written with.
-    pub fn context(&self, now: daybook_value::Timestamp) -> daybook_value::Context {
-        daybook_value::Context {
-            zone: self.zone.clone(),
-            now,
-            names: None,
-            sends_iso_intervals: false,
-        }
-    }
-
     /// Of the application's own.
     pub fn custom_bytes(&self) -> usize {
         self.custom_bytes

@@ -165,7 +165,7 @@ mod tests {
     use super::*;
     use crate::profile::Profile;
     use crate::run::observe;
-    use crate::{Report, Tally, campaign};
+    use crate::{Report, Tally, campaign, run_script, with_bug};
 
     const SEEDS: std::ops::Range<u64> = 0..40;
 
@@ -190,14 +190,14 @@ mod tests {
     #[test]
     #[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
     fn planted_faults_of_the_fence_are_caught() {
-        for bug in ["sql-advisory-fence-is-not-certified", "sql-advisory-deposed-holder-writes"] {
-            let is_caught = |seed| {
-                let violation = crate::with_bug(bug, || race(seed)).violation;
-                violation.is_some_and(|it| it.contains("both migrated"))
-            };
-            let seed = (0..200).find(|&seed| is_caught(seed));
-            println!("{bug}: {seed:?}");
-            assert!(seed.is_some(), "{bug} was not caught");
-        }
+        let is_caught = |seed| {
+            let violation = with_bug("sql-advisory-fence-left-out", || race(seed)).violation;
+            violation.is_some_and(|it| it.contains("both migrated"))
+        };
+        assert!((0..200).any(is_caught));
+        let script = include_str!("../../scenarios/advisory-lock-is-fenced.txt");
+        let report =
+            with_bug("sql-advisory-takeover-passes-unseen", || run_script(script, 1, false));
+        assert!(report.violation.is_some_and(|it| it.contains("COMMIT")));
     }
 }

@@ -73,7 +73,7 @@ impl Wanted {
                 .with_hint("Store the value as numeric, text or jsonb."));
         }
         if let Some(class) = &column.operator_class {
-            self.classes.insert(position, class_name(class, ty)?);
+            self.classes.extend(class_name(class, ty)?.map(|name| (position, name)));
         }
         Ok(())
     }
@@ -119,10 +119,14 @@ fn taken_apart(column: &ast::IndexColumn) -> Result<(&ast::Expr, bool)> {
 }
 
 /// Text is always ordered by its bytes, which is what the classes for patterns ask for.
-fn class_name(class: &ast::ObjectName, ty: Type) -> Result<String> {
+/// `None` for the one that `pg_opclass` shows, and that drizzle-kit therefore sends back.
+fn class_name(class: &ast::ObjectName, ty: Type) -> Result<Option<String>> {
     let (_, name) = names::split(class)?;
     match (name.as_str(), ty) {
-        ("text_pattern_ops" | "varchar_pattern_ops", Type::Text | Type::Varchar(_)) => Ok(name),
+        ("text_pattern_ops" | "varchar_pattern_ops", Type::Text | Type::Varchar(_)) => {
+            Ok(Some(name))
+        }
+        ("default_ops", _) => Ok(None),
         _ => Err(SqlError::unsupported(format_args!("the operator class {class} for {ty}"))),
     }
 }
