@@ -72,7 +72,7 @@ def by_asyncpg(port: int, user: str, password: str) -> Iterator[Run]:
 @contextmanager
 def by_jdbc(port: int, user: str, password: str, is_binary: bool) -> Iterator[Run]:
     options = urlencode({"user": user, "password": password, "sslmode": "disable"})
-    url = f"jdbc:postgresql://127.0.0.1:{port}/db?{options}&gssEncMode=disable"
+    url = f"jdbc:postgresql://127.0.0.1:{port}/daybook?{options}&gssEncMode=disable"
     command = [*JAVA, str(Path(__file__).with_name("Statements.java")), url, str(is_binary)]
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True

@@ -38,9 +38,13 @@ def each_projection(url: str, is_jdbc: bool) -> list[str]:
     places = zip(parts["host"].split(","), parts["port"].split(","), strict=True)
     options = {name: parts[name] for name in ("user", "password", "sslmode", "sslrootcert")}
     if is_jdbc:
-        return [f"jdbc:postgresql://{host}:{port}/db?{urlencode(options)}" for host, port in places]
+        return [
+            f"jdbc:postgresql://{host}:{port}/daybook?{urlencode(options)}" for host, port in places
+        ]
     login = f"{options.pop('user')}:{options.pop('password')}"
-    return [f"postgresql://{login}@{host}:{port}/db?{urlencode(options)}" for host, port in places]
+    return [
+        f"postgresql://{login}@{host}:{port}/daybook?{urlencode(options)}" for host, port in places
+    ]
 
 
 def output(*command: str | Path) -> str:
