@@ -33,7 +33,6 @@ mod detour;
 mod engine;
 mod errors;
 mod failure;
-mod fate;
 mod holdings;
 mod host;
 mod housekeeping;

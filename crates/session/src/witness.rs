@@ -28,7 +28,7 @@ pub(crate) use self::writes::{Matched, is_read, may_quote_value, meaning_of_writ
 use crate::caller::{Caller, Cancel};
 use crate::engine::Shared;
 use crate::errors::is_transient;
-use crate::fate::Fate;
+use crate::failure::{Case, CommitStatus};
 use crate::job::{Job, Sight};
 use crate::permit::Needs;
 use crate::statement::Action;
@@ -181,7 +181,11 @@ impl Caller {
         if let Err(instead) = self.wait_for((Cause::Record, Cancel::EndsLate), room).await {
             // Without its own record, nothing may be told but that a write may have committed.
             let is_in_doubt = error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN;
-            let error = if is_in_doubt { Fate::InDoubt.qualify(instead) } else { instead };
+            let error = if is_in_doubt {
+                Case::after(CommitStatus::InDoubt).error(instead)
+            } else {
+                instead
+            };
             self.witness_ending(&error, person);
             self.unsent.unrecorded.get_or_init(|| error.clone());
             return error;
