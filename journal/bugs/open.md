@@ -6,11 +6,10 @@
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
-| S96 | Nothing. [A change that widened it](S96-answer-outlasts-revoke.md) was taken out |
 | H43 | Designs were weighed, and none was built |
 | R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Two mends of the checks were written, and lost with their branch. The simulator still misses a planted W233: see [the ambush](../../experiments/stored-error-ambush/README.md). Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
-| R140 | Nothing. A reader should pass over a marker that no entry vouches for, while the parts are full |
-| R141 | [Feeds go by site](../site-labels.md). Counting each replica's feeds was begun, and not finished |
+| R143 | Nothing. It is in 0.6.0 too. Storing a digest of the rows that were looked up would end it, and the simulator's allowance for it |
+| R144, R145 | Nothing |
 | R142 | They are the price of [running the request again](../straight-path.md) |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |
