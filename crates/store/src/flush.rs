@@ -34,6 +34,10 @@ pub struct Flusher {
     job: Option<Job>,
     /// When the next flush starts, unless the tail fills first.
     due: Time,
+    /// Not even a burst puts it off past this.
+    latest: Time,
+    /// How many versions were waiting for it when it was last put off.
+    waiting_versions: u64,
     /// Whether the last attempt failed, so that even a full tail waits until `due`.
     failed: bool,
     /// The last flush's dictionary, for as long as some run keeps its file.
@@ -49,12 +53,25 @@ impl Flusher {
         store.folder.check_writable()?;
         if self.job.is_none() {
             let pressed = !self.failed && store.tail_bytes() >= store.options.tail_bytes / 2;
-            if !(pressed || now >= self.due) || !self.seal(store) {
+            if !(pressed || self.is_due(store, now)) || !self.seal(store) {
                 return Ok(Progress::Idle);
             }
             self.due = now + interval(&store.layout(), &store.options);
+            self.latest = now + store.options.flush_interval * store.options.burst_intervals;
         }
         self.work(store).map(|()| Progress::Worked)
+    }
+
+    /// A burst lasts while each interval brings enough for a run that is not small.
+    fn is_due(&mut self, store: &Shared, now: Time) -> bool {
+        if (self.due..self.latest).contains(&now) && self.sealed.is_none() {
+            let versions = store.applier.lock().unsealed_versions();
+            let before = std::mem::replace(&mut self.waiting_versions, versions);
+            if versions >= before + store.options.small_run_versions {
+                self.due = self.latest.min(now + store.options.flush_interval);
+            }
+        }
+        now >= self.due
     }
 
     /// Flushes everything applied before this call.
@@ -72,6 +89,7 @@ impl Flusher {
 
     fn seal(&mut self, store: &Shared) -> bool {
         self.sealed = self.sealed.take().or_else(|| store.applier.lock().seal());
+        self.waiting_versions = 0;
         self.sealed.is_some()
     }
 

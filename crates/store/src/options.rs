@@ -19,6 +19,9 @@ pub struct Options {
     /// The time from the start of one flush, and so one manifest, to the start of the next.
     /// It grows in proportion once the store has more than 256 tables.
     pub flush_interval: Duration,
+    /// In a burst, a flush waits for up to this many intervals, if the tail has the room. Runs are
+    /// then larger and fewer, so lookups ask fewer and merges come later. See `journal/fewer-runs.md`.
+    pub burst_intervals: u32,
     /// What one lookup reads from a run. Old runs double it, to halve their indexes.
     pub block_bytes: usize,
     /// Blocks listed by one index page.
@@ -61,6 +64,7 @@ impl Default for Options {
             cache_bytes: 256 * MIB,
             max_open_files: 512,
             flush_interval: Duration::from_secs(1),
+            burst_intervals: 6,
             block_bytes: 2048,
             blocks_per_page: 128,
             file_bytes: 64 * MIB,
@@ -92,6 +96,7 @@ impl Options {
             cache_bytes: 6 << 10,
             max_open_files: 4,
             flush_interval: Duration::from_millis(100),
+            burst_intervals: 1,
             block_bytes: 96,
             blocks_per_page: 3,
             file_bytes: 768,

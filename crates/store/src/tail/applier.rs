@@ -161,6 +161,11 @@ impl Applier {
         writer.segment.clone()
     }
 
+    /// How many versions [`Self::seal`] would hand over.
+    pub fn unsealed_versions(&self) -> u64 {
+        self.tally.versions
+    }
+
     /// Hands over everything applied since the last call, if there is anything.
     pub fn seal(&mut self) -> Option<Sealed> {
         self.writer = None;

@@ -1,4 +1,4 @@
-//! What a burst leaves is merged once it is over, and not while it lasts.
+//! What a burst leaves is flushed and merged once it is over, and less often while it lasts.
 
 use daybook_store::{Options, Progress};
 
@@ -34,4 +34,34 @@ fn a_part_filled_tier_merges_only_after_a_lull() {
     merge(&node);
     assert_eq!(node.store.runs(), 1);
     check_all(&node.store.view(), &model).unwrap();
+}
+
+/// Applies this many entries in each interval, and returns the intervals that ended in a flush.
+fn flushed_intervals(tail_bytes: usize, entries: &[usize]) -> Vec<usize> {
+    let options =
+        Options { burst_intervals: 4, small_run_versions: 30, tail_bytes, ..Options::tiny() };
+    let (mut node, mut model) = (Node::with(1, options), Model::new(1));
+    let flushes = |&interval: &usize| {
+        let durable = node.store.durable();
+        model.append_random(entries[interval]);
+        node.apply(&model, entries[interval]);
+        node.now = node.now + node.options.flush_interval;
+        while node.store.flush_step(node.now).unwrap() == Progress::Worked {}
+        node.store.durable() != durable
+    };
+    let flushed = (0..entries.len()).filter(flushes).collect();
+    check_all(&node.store.view(), &model).unwrap();
+    flushed
+}
+
+#[test]
+fn a_burst_puts_flushes_off_until_it_ends_or_they_have_waited_their_longest() {
+    assert_eq!(flushed_intervals(1 << 24, &[1; 4]), [0, 1, 2, 3]);
+    assert_eq!(flushed_intervals(1 << 24, &[60; 10]), [0, 4, 8]);
+    assert_eq!(flushed_intervals(1 << 24, &[1, 60, 60, 0, 1, 60, 1]), [0, 3, 4, 6]);
+}
+
+#[test]
+fn a_burst_does_not_put_off_the_flush_of_a_tail_that_is_half_full() {
+    assert_eq!(flushed_intervals(1 << 10, &[60; 4]), [0, 1, 2, 3]);
 }
