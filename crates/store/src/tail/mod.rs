@@ -6,6 +6,7 @@
 mod applier;
 mod order;
 mod segment;
+mod spaces;
 
 pub use applier::{Applier, Sealed};
 pub use segment::Segment;

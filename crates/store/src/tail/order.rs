@@ -1,6 +1,6 @@
 //! Key order over a segment, made by the scans that need it and only for the spaces that they read.
 //!
-//! Sorting takes milliseconds, and a segment lives for a second. So a narrow scan only picks its
+//! Sorting takes milliseconds, and a segment lives for seconds. So a narrow scan only picks its
 //! keys out of the unsorted versions, until such scans have cost about as much as sorting would.
 
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use daybook_lock::Mutex;
 use daybook_memory::uncharged;
 
 use super::Segment;
+use super::spaces::GROUP_VERSIONS;
 use crate::keys::SortItem;
 use crate::source::{Keyed, Source, Window};
 use crate::{Result, VersionRef, keys};
@@ -47,8 +48,6 @@ fn pick(
     range: &KeyRange,
     most: usize,
 ) -> Option<Vec<SortItem>> {
-    const GROUP: usize = 128;
-
     let first = keys::lead(&range.start);
     let width = keys::lead(&range.end).saturating_sub(first);
     let is_wanted = |head: &SortItem| {
@@ -56,12 +55,14 @@ fn pick(
         offset <= width
             && (offset != 0 && offset != width || range.contains(segment.key(head.id())))
     };
-    let (ids, mut picked) = (ids.start as usize..ids.end as usize, Vec::new());
-    let (heads, tags) = (&segment.heads()[ids.clone()], &segment.tags()[ids]);
-    let tag = keys::only_stem(range).map(keys::stem_tag);
-    for (heads, tags) in heads.chunks(GROUP).zip(tags.chunks(GROUP)) {
-        if tag.is_none_or(|tag| tags.contains(&tag)) {
-            picked.extend(heads.iter().copied().filter(is_wanted));
+    let (start, end, mut picked) = (ids.start as usize, ids.end as usize, Vec::new());
+    let (space, tag) = (only_space(range), keys::only_stem(range).map(keys::stem_tag));
+    for group in start / GROUP_VERSIONS..end.div_ceil(GROUP_VERSIONS) {
+        let ids = start.max(group * GROUP_VERSIONS)..end.min((group + 1) * GROUP_VERSIONS);
+        if space.is_none_or(|space| segment.group_may_have(group, space))
+            && tag.is_none_or(|tag| segment.tags()[ids.clone()].contains(&tag))
+        {
+            picked.extend(segment.heads()[ids].iter().copied().filter(is_wanted));
             if picked.len() > most {
                 return None;
             }
@@ -225,5 +226,52 @@ impl Source for PieceSource {
     fn settle(&mut self, at: Position) -> Result<()> {
         self.gallop(at);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use daybook_format::KeyHash;
+    use rand::{Rng, SeedableRng};
+
+    use super::super::segment::SegmentWriter;
+    use super::*;
+
+    /// Two are busy. Of the others, 321 shares a bit with a busy one, and 1 must not.
+    const SPACES: [u32; 6] = [256, 257, 1, 63, 258, 321];
+    const VERSIONS: u32 = 5000;
+
+    fn filled(mut writer: SegmentWriter, random: &mut impl Rng) -> Arc<Segment> {
+        for _ in 0..VERSIONS {
+            let choices = if random.random_bool(0.005) { SPACES.len() } else { 2 };
+            let space = Space(SPACES[random.random_range(0..choices)]);
+            let key = &[&space.prefix()[..], &random.random::<[u8; 6]>()].concat();
+            let position = writer.segment.first;
+            let version = VersionRef { key, position, op: Op::Insert, value: &[] };
+            writer.push_version(KeyHash::of(key), version);
+        }
+        writer.segment
+    }
+
+    #[test]
+    fn picking_passes_by_most_groups_for_a_quiet_space_and_misses_no_key() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let first = Position::ORIGIN.next();
+        let mut writer = SegmentWriter::new(first, 1 << 20);
+        for _ in 0..10 {
+            let segment = filled(writer, &mut random);
+            let ranges = SPACES.map(|it| Space(it).range()).into_iter().chain([KeyRange::all()]);
+            for range in ranges.cycle().take(70) {
+                let start = random.random_range(0..=VERSIONS);
+                let ids = start..random.random_range(start..=VERSIONS);
+                let picked = pick(&segment, ids.clone(), &range, usize::MAX).unwrap();
+                let plain = ids.filter(|&id| range.contains(segment.key(id)));
+                assert!(picked.iter().map(|head| head.id()).eq(plain));
+            }
+            let groups = VERSIONS as usize / GROUP_VERSIONS;
+            let visited = (0..groups).filter(|&group| segment.group_may_have(group, Space(1)));
+            assert!(visited.count() < groups / 3);
+            writer = SegmentWriter::reuse(first, Arc::into_inner(segment).unwrap()).unwrap();
+        }
     }
 }

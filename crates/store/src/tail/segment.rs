@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use daybook_format::{KeyHash, KeyRange, Label, Op, Position, Timestamp};
+use daybook_format::{KeyHash, KeyRange, Label, Op, Position, Space, Timestamp};
 use daybook_memory::prefetch;
 use smallvec::SmallVec;
 
 use super::order::Orders;
+use super::spaces::{GROUP_VERSIONS, Spaces};
 use crate::VersionRef;
 use crate::keys::{SortItem, stem_tag};
 use crate::memory::{AppendOnly, Appender, zeroed_words};
@@ -59,6 +60,8 @@ pub struct Segment {
     heads: Arc<AppendOnly<SortItem>>,
     /// Each version's [`stem_tag`]. A scan of one stem passes over these, a twelfth of the heads' size.
     tags: Arc<AppendOnly<u16>>,
+    /// For each whole group of versions.
+    spaces: Arc<AppendOnly<Spaces>>,
     stamps: Arc<AppendOnly<StampSlot>>,
     /// Open addressing. A used bucket has the low half of a key's hash above its newest id plus
     /// one. Invariant: some bucket is zero, so probing ends.
@@ -79,6 +82,12 @@ impl Segment {
     /// Likewise.
     pub(super) fn tags(&self) -> &[u16] {
         self.tags.as_slice()
+    }
+
+    /// False only if no version of the group with this number is in `space`.
+    #[inline]
+    pub(super) fn group_may_have(&self, group: usize, space: Space) -> bool {
+        self.spaces.as_slice().get(group).is_none_or(|spaces| spaces.may_have(space))
     }
 
     pub fn last(&self) -> Position {
@@ -248,6 +257,9 @@ pub struct SegmentWriter {
     slots: Appender<Slot>,
     heads: Appender<SortItem>,
     tags: Appender<u16>,
+    spaces: Appender<Spaces>,
+    /// Of the group that is not whole yet.
+    last_spaces: Spaces,
     stamps: Appender<StampSlot>,
 }
 
@@ -260,7 +272,11 @@ impl SegmentWriter {
             size,
             Appender::new(size),
             Appender::new(capacity),
-            (Appender::new(capacity), Appender::new(capacity)),
+            (
+                Appender::new(capacity),
+                Appender::new(capacity),
+                Appender::new(capacity / GROUP_VERSIONS),
+            ),
             Appender::new(capacity),
             buckets,
         )
@@ -268,14 +284,14 @@ impl SegmentWriter {
 
     /// Takes over a segment's memory, which is quicker than having the system map and clear more.
     pub fn reuse(first: Position, old: Segment) -> Option<Self> {
-        let Segment { size, data, slots, heads, tags, stamps, mut buckets, .. } = old;
+        let Segment { size, data, slots, heads, tags, spaces, stamps, mut buckets, .. } = old;
         buckets.fill_with(AtomicU64::default);
         Some(Self::over(
             first,
             size,
             Appender::reuse(data)?,
             Appender::reuse(slots)?,
-            (Appender::reuse(heads)?, Appender::reuse(tags)?),
+            (Appender::reuse(heads)?, Appender::reuse(tags)?, Appender::reuse(spaces)?),
             Appender::reuse(stamps)?,
             buckets,
         ))
@@ -286,7 +302,7 @@ impl SegmentWriter {
         size: usize,
         data: Appender<u8>,
         slots: Appender<Slot>,
-        (heads, tags): (Appender<SortItem>, Appender<u16>),
+        (heads, tags, spaces): (Appender<SortItem>, Appender<u16>, Appender<Spaces>),
         stamps: Appender<StampSlot>,
         buckets: Box<[AtomicU64]>,
     ) -> Self {
@@ -297,11 +313,13 @@ impl SegmentWriter {
             slots: slots.share(),
             heads: heads.share(),
             tags: tags.share(),
+            spaces: spaces.share(),
             stamps: stamps.share(),
             buckets,
             orders: Orders::default(),
         };
-        Self { segment: Arc::new(segment), data, slots, heads, tags, stamps }
+        let (segment, last_spaces) = (Arc::new(segment), Spaces::default());
+        Self { segment, data, slots, heads, tags, spaces, last_spaces, stamps }
     }
 
     pub fn has(&self, room: Room) -> bool {
@@ -347,6 +365,10 @@ impl SegmentWriter {
         self.data.extend(version.value);
         self.heads.extend(&[SortItem::new(version.key, id)]);
         self.tags.extend(&[stem_tag(version.key)]);
+        self.last_spaces.add(version.key);
+        if self.heads.len().is_multiple_of(GROUP_VERSIONS) {
+            self.spaces.extend(&[std::mem::take(&mut self.last_spaces)]);
+        }
         self.slots.extend(&[slot]);
         bucket.store(hash.get() << 32 | u64::from(id + 1), Ordering::Release);
     }
