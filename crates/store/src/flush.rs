@@ -52,7 +52,7 @@ impl Flusher {
     pub fn step(&mut self, store: &Shared, now: Time) -> Result<Progress> {
         store.folder.check_writable()?;
         if self.job.is_none() {
-            let pressed = !self.failed && store.tail_bytes() >= store.options.tail_bytes / 2;
+            let pressed = !self.failed && store.tail_bytes() >= store.tail_bound() / 2;
             if !(pressed || self.is_due(store, now)) || !self.seal(store) {
                 return Ok(Progress::Idle);
             }

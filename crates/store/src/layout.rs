@@ -89,6 +89,8 @@ pub struct Layout {
     pub runs: Vec<Arc<Run>>,
     /// Of `runs`, once [`Self::ready_for_reads`] has been called.
     pub directory: Directory,
+    /// What their whole filters leave of the budget for those, likewise.
+    pub spare_filter_bytes: usize,
     /// Shared with the layouts before and after it, so some may be from past the head.
     pub gaps: Arc<Gaps>,
     /// In a caching store. Invariant: a run ends at its position.
@@ -176,6 +178,7 @@ impl Layout {
             cleaned: manifest.cleaned,
             runs: runs.collect(),
             directory: Directory::default(),
+            spare_filter_bytes: 0,
             gaps: Arc::new(Gaps::new(manifest.gaps)),
             base,
         };
@@ -241,7 +244,7 @@ impl Layout {
                 }
             }
         }
-        self.directory = Directory::new(&self.runs);
+        (self.directory, self.spare_filter_bytes) = (Directory::new(&self.runs), filter_bytes);
         Arc::new(self)
     }
 }

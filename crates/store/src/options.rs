@@ -11,6 +11,8 @@ const MIB: usize = 1 << 20;
 pub struct Options {
     /// The memory tail's bound. A flush starts at half of it.
     pub tail_bytes: usize,
+    /// The most that the tail adds to its bound, out of what filters leave of `filter_bytes`.
+    pub borrowed_tail_bytes: usize,
     /// Memory for whole filters, given to the newest runs. Other filters are paged.
     pub filter_bytes: usize,
     /// Memory for index pages, paged filters and blocks.
@@ -60,6 +62,7 @@ impl Default for Options {
         Self {
             keeps_history: false,
             tail_bytes: 256 * MIB,
+            borrowed_tail_bytes: 0,
             filter_bytes: 640 * MIB,
             cache_bytes: 256 * MIB,
             max_open_files: 512,
@@ -92,6 +95,7 @@ impl Options {
         Self {
             keeps_history: false,
             tail_bytes: 16 << 10,
+            borrowed_tail_bytes: 0,
             filter_bytes: 512,
             cache_bytes: 6 << 10,
             max_open_files: 4,
@@ -125,6 +129,8 @@ impl Options {
             [self.max_open_files, self.blocks_per_page, self.step_versions, self.written_versions];
         let problem = if !sizes.iter().all(|size| (1..=Self::MAX_PIECE_BYTES).contains(size)) {
             "tails, blocks, files and chunks take from 1 byte to 1 GiB"
+        } else if self.borrowed_tail_bytes > self.tail_bytes {
+            "a tail may borrow no more than its own size"
         } else if counts.contains(&0) {
             "max_open_files, blocks_per_page and the steps must not be zero"
         } else if self.fan_in < 2 || self.max_runs < self.fan_in {

@@ -129,6 +129,12 @@ impl Shared {
         self.parts().segments.iter().map(|segment| segment.memory_bytes()).sum()
     }
 
+    /// Applying pauses once the tail is this large.
+    pub fn tail_bound(&self) -> usize {
+        let Options { tail_bytes, borrowed_tail_bytes, .. } = self.options;
+        tail_bytes + borrowed_tail_bytes.min(self.layout().spare_filter_bytes)
+    }
+
     /// Makes a changed layout durable, and only then current. Its files must be synced.
     pub fn commit(&self, change: impl FnOnce(&mut Layout)) -> Result<()> {
         let _committing = self.committing.lock();
@@ -303,19 +309,19 @@ impl Store {
     /// Whether to pause applying until flushes and merges catch up, or a caching store has a base.
     pub fn is_full(&self) -> bool {
         let (options, layout) = (&self.0.options, self.0.layout());
-        self.0.tail_bytes() >= options.tail_bytes
+        self.0.tail_bytes() >= self.0.tail_bound()
             || layout.own_runs().len() >= options.max_runs
             || self.is_caching() && layout.base.is_none()
     }
 
     /// The share of the tail's bound that is in use.
     pub fn tail_share(&self) -> f64 {
-        self.0.tail_bytes() as f64 / self.0.options.tail_bytes as f64
+        self.0.tail_bytes() as f64 / self.0.tail_bound() as f64
     }
 
     /// Whether to drop even the entries that were on their way when it became full.
     pub fn is_overfull(&self) -> bool {
-        self.0.tail_bytes() >= self.0.options.tail_bytes / 2 * 3
+        self.0.tail_bytes() >= self.0.tail_bound() / 2 * 3
     }
 
     /// Does a bounded piece of turning the tail into a run and a manifest, or else of

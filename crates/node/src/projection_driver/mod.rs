@@ -325,6 +325,7 @@ fn open_store(
     let options = Options {
         max_open_files: Descriptors::of_process().store_files,
         tail_bytes,
+        borrowed_tail_bytes: tail_bytes,
         filter_bytes: share(usual.filter_bytes),
         cache_bytes: share(usual.cache_bytes + usual.tail_bytes) - tail_bytes,
         // Every projection gets the same entries. With one interval, all would flush and merge at once.

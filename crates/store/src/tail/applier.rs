@@ -110,7 +110,7 @@ impl Applier {
             tally,
             writer: None,
             next_size: 0,
-            max_size: options.tail_bytes / 2,
+            max_size: (options.tail_bytes + options.borrowed_tail_bytes) / 2,
             keeps_history: options.keeps_history,
         }
     }

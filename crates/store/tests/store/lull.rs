@@ -65,3 +65,22 @@ fn a_burst_puts_flushes_off_until_it_ends_or_they_have_waited_their_longest() {
 fn a_burst_does_not_put_off_the_flush_of_a_tail_that_is_half_full() {
     assert_eq!(flushed_intervals(1 << 10, &[60; 4]), [0, 1, 2, 3]);
 }
+
+#[test]
+fn the_tail_borrows_only_what_the_filters_leave() {
+    let (tail_bytes, filter_bytes) = (1 << 10, 2 << 10);
+    let options =
+        Options { tail_bytes, borrowed_tail_bytes: tail_bytes, filter_bytes, ..Options::tiny() };
+    let (node, mut model) = (Node::with(1, options), Model::new(1));
+    let mut bounds = Vec::new();
+    for _ in 0..30 {
+        model.append_random(20);
+        node.apply(&model, 20);
+        let bound = node.store.stats().tail_bytes as f64 / node.store.tail_share();
+        bounds.push(bound.round() as usize);
+        node.store.flush().unwrap();
+    }
+    assert_eq!((bounds[0], bounds[29]), (2 * tail_bytes, tail_bytes));
+    assert!(bounds.is_sorted_by(|earlier, later| earlier >= later), "{bounds:?}");
+    assert!(bounds.iter().any(|bound| (tail_bytes + 1..2 * tail_bytes).contains(bound)));
+}
