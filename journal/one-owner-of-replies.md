@@ -29,3 +29,20 @@ A session's state was a status and three flags. [S96](bugs/S96-answer-outlasts-r
 
 The choice is now made once, from the greatest of the statuses, where it was made in several passes. So the record of a refusal has the code that the client got, in one rare case where it had `40000` and the client `40003`.
 An error that a portal had set aside now carries a permit too.
+
+## Planted bugs
+
+These hunts ran with [the ambush](../experiments/stored-error-ambush/README.md) applied, on three cores of a busy machine.
+
+| Bug | Result |
+|---|---|
+| `sql-policy-hides-good-rows` (W232) | Caught in 2 seeds |
+| `sql-error-hides-commit` | Caught in 19 seeds |
+| `sql-stored-error-out-of-place` (W233) | Caught in 208 seeds, as before |
+| `sql-held-reply-outlasts-revoke` (S96) | Not caught in 500 s. A result must wait for over a second after a `REVOKE` has returned, and no fault aims at that yet |
+| `sql-error-displaces-savepoint` | Not caught in 420 s. An earlier simulator took at most 5 seeds. It is not known whether this change or an earlier one made the difference |
+
+## Size
+
+The goal was for `session` and `wire` to be smaller than the 27,368 lines of 0.6.0, and it was missed. Before this work they had 27,811, leaving out every file that is new since that release.
+The queue, the choice and the states added about 450 lines, of which 84 are the test. The gate added 415, and shared waits 114. No speed was measured.

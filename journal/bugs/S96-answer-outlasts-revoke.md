@@ -20,4 +20,4 @@ A cursor or portal whose rows are withheld is closed, since it would otherwise g
 
 **What failed.** Lookups of one request were once made to [share their wait](../fewer-wakes.md) without this gate. All twenty rows then left, where 0.6.0 let one go.
 
-**Tests.** `access/held_lookups_outlast_revoke`, and `revocations.rs` in `wire`. The simulator requires each result to go by every `REVOKE` and horizon that had returned a second before it left. The planted bug is `sql-held-reply-outlasts-revoke`.
+**Tests.** `access/held_lookups_outlast_revoke`, and `revocations.rs` in `wire`. The simulator requires each result to go by every `REVOKE` and horizon that had returned a second before it left. The planted bug is `sql-held-reply-outlasts-revoke`, which [no seed has caught yet](../one-owner-of-replies.md#planted-bugs).
