@@ -26,6 +26,11 @@ use crate::entries::{has_sixth_version, has_version};
 use crate::linger::AtWitnesses;
 use crate::{Batch, Queue, ReadLog, Ticket, WitnessFigures, wall_clock};
 
+/// With fewer records than this at the witnesses and not yet safe, the next one leaves at once.
+const FEW_RECORDS: u64 = 8;
+/// So distant witnesses do not make records gather for long.
+const LONGEST_GATHERING: Duration = Duration::from_millis(1);
+
 /// The way to the log replicas. Their replies go to [`ReadLog::hear`].
 pub trait Witnesses: Debug + Send + Sync {
     fn count(&self) -> u8;
@@ -220,20 +225,40 @@ impl ReadLog {
             witnessed.observe(projection);
         }
         let wanted = Ticket(witnessed.wanted.load(SeqCst));
-        if !self.kept.covers(wanted) {
+        let gathering = witnessed.state.lock().gathering_left(self.kept.last(), wanted);
+        if !self.kept.covers(wanted) && gathering.is_none() {
             let Queue { batches, .. } = &mut *self.queue.lock();
             let needed = batches.iter_mut().take_while(|batch| batch.first <= wanted);
             needed.for_each(|batch| self.send_rest(witnessed, batch));
         }
         let agent = &mut witnessed.state.lock().agent;
         agent.flush(now, effects);
+        let next =
+            gathering.map(|left| now.time + left).into_iter().fold(agent.next_flush(), Time::min);
         match agent.patience_ends() {
-            Some(end) if end > now.time => return end.min(agent.next_beat()),
+            Some(end) if end > now.time => return end.min(next),
             Some(_) => self.hurry(wanted),
             None => {}
         }
-        agent.next_beat()
+        next
     }
+}
+
+impl State {
+    /// How much longer the records that have not been sent may wait for others to join them.
+    fn gathering_left(&self, kept: Ticket, wanted: Ticket) -> Option<Duration> {
+        let Mark { last, sent, .. } = self.marks.back()?;
+        let (out, unsent) = (last.0.saturating_sub(kept.0), wanted.0.saturating_sub(last.0));
+        may_gather(out, unsent)
+            .then(|| LONGEST_GATHERING.checked_sub(sent.elapsed()))?
+            .filter(|it| it.as_micros() > 0)
+    }
+}
+
+/// A chunk takes up to ten messages, however few records it has. So while many records are out, the
+/// next wait until they are half as many.
+fn may_gather(out: u64, unsent: u64) -> bool {
+    out >= FEW_RECORDS && (1..=out / 2).contains(&unsent)
 }
 
 impl Witnessed {

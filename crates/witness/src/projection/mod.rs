@@ -3,6 +3,7 @@
 mod collection;
 mod collector;
 mod roll;
+mod spares;
 mod writer;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -14,6 +15,7 @@ use daybook_format::{LogId, Now, Position, Time};
 pub use collection::{Collection, Findings};
 use collector::Collector;
 use roll::Roll;
+use spares::Spares;
 pub use writer::Writer;
 
 use crate::{Census, Opening, Stream};
@@ -64,6 +66,7 @@ pub struct Agent {
     logs: u8,
     timing: Timing,
     writer: Writer,
+    spares: Spares,
     collector: Collector,
     roll: Roll,
     /// The latest. Without one, the cluster may be too old for witnesses, and nothing is sent.
@@ -87,6 +90,7 @@ impl Agent {
             logs,
             timing,
             writer: Writer::default(),
+            spares: Spares::default(),
             collector: Collector::new(process),
             roll: Roll::default(),
             census: None,
@@ -132,11 +136,20 @@ impl Agent {
         self.next_beat
     }
 
+    /// Call [`Agent::flush`] by then.
+    pub fn next_flush(&self) -> Time {
+        self.spares.due().map_or(self.next_beat, |due| due.min(self.next_beat))
+    }
+
     pub fn hear(&mut self, now: Time, from: LogId, message: FromWitness) {
         if from.0 >= self.logs {
             return;
         }
+        let safe = self.writer.safe();
         self.writer.hear(from, &message);
+        if self.writer.safe() > safe {
+            self.spares.replace(self.writer.laggards());
+        }
         self.collector.hear(from, &message);
         if let FromWitness::Present { life, silent } = message {
             self.roll.hear(now, from, life, silent);
@@ -202,7 +215,8 @@ impl Agent {
         if is_beat || self.writer.stream().is_none() {
             self.renew_stream(now, effects);
         }
-        self.writer.flush(is_beat, |to, message| effects.push(Effect::Send(to, message)));
+        let send = |to, message| effects.push(Effect::Send(to, message));
+        self.writer.flush_past(self.spares.gate(now.time), is_beat, send);
         self.collector.flush(is_beat, effects);
     }
 

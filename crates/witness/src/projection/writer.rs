@@ -107,17 +107,34 @@ impl Writer {
         }
     }
 
+    /// The witnesses that have yet to acknowledge some chunk that is safe.
+    pub fn laggards(&self) -> impl Iterator<Item = LogId> {
+        let progress = self.stream.iter().flat_map(|(_, progress)| progress);
+        progress.filter(|it| it.synced < self.safe).map(|it| it.log)
+    }
+
     /// Sends what each window allows. With `is_beat`, every witness hears something.
-    pub fn flush(&mut self, is_beat: bool, mut send: impl FnMut(LogId, ToWitness)) {
+    pub fn flush(&mut self, is_beat: bool, send: impl FnMut(LogId, ToWitness)) {
+        self.flush_past(|_| true, is_beat, send);
+    }
+
+    /// The same, but between beats `gate` may hold back the chunks that a witness is due.
+    pub fn flush_past(
+        &mut self,
+        mut gate: impl FnMut(LogId) -> bool,
+        is_beat: bool,
+        mut send: impl FnMut(LogId, ToWitness),
+    ) {
         let Some((stream, progress)) = &mut self.stream else { return };
         let (epoch, floor) = (stream.epoch, self.floor);
         for it in progress {
             let start = self.chunks.get((it.synced - floor) as usize).map_or(0, |it| it.1);
             let unsent = self.chunks.range((it.sent - floor) as usize..);
-            let in_window = unsent.take_while(|(_, before)| before - start < WINDOW_BYTES);
-            let chunks = Vec::from_iter(in_window.map(|(chunk, _)| chunk.clone()));
+            let mut in_window =
+                unsent.take_while(|(_, before)| before - start < WINDOW_BYTES).peekable();
             it.has_gone_back &= !is_beat;
-            if is_beat || !chunks.is_empty() {
+            if is_beat || (in_window.peek().is_some() && gate(it.log)) {
+                let chunks = Vec::from_iter(in_window.map(|(chunk, _)| chunk.clone()));
                 let first = it.sent;
                 it.sent += chunks.len() as u64;
                 let run = Run { epoch, floor, first, chunks };
