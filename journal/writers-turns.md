@@ -59,7 +59,9 @@ In other runs, whose base was 143, **a line on the writers' own thread** gave 14
 
 At 60,000, one thread gave writes 3.79 / 21.1 and lookups 2.5 / 12. Two gave 4.41 / 8.0 and 2.6 / 5. My guess at the cause is that a thread which is over half busy falls behind whenever it shares a core.
 The earlier rule went by how busy the whole thread was, and at that rate it left some projections on one thread: 4.24 / 23.4. That share says little, since it is 64% at 25,000 and 79% at 60,000.
-So the writers' own turns are now timed, and they leave at 30% of the thread. I put that at about 40,000 a second.
+So the writers' own turns are now timed, and decide it. At first they left at 30% of the thread, and came back below 25% if the whole would be under 80%.
+That gave 4.28 / 8.0 at 60,000, as hoped. But at 25,000 the writers stayed on their own thread, and gave 2.89 / 5.6.
+They now leave at 34%, and come back below 30% if the whole would be under 90%. **These limits were worked out from the shares above, and have not been timed.**
 
 ## When they come back
 

@@ -12,9 +12,10 @@ struct Limits {
 }
 
 /// All the work of the links' thread. It grows slowly, since the thread does more at each wake.
-const WITH_LINKS: Limits = Limits { busy: 0.8, easy: 0.8 };
+/// The way back has the higher limit, since the same work takes two threads a fifth longer than one.
+const WITH_LINKS: Limits = Limits { busy: 0.8, easy: 0.9 };
 /// Writers' own turns on that thread. With more, it falls behind whenever it has to share its core.
-const WRITING_WITH_LINKS: Limits = Limits { busy: 0.3, easy: 0.25 };
+const WRITING_WITH_LINKS: Limits = Limits { busy: 0.34, easy: 0.3 };
 /// Readers' own turns on that thread. Their records' messages come on top.
 const READING_WITH_LINKS: Limits = Limits { busy: 0.25, easy: 0.2 };
 const WRITERS: Limits = Limits { busy: 0.75, easy: 0.55 };
