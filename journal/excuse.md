@@ -146,6 +146,24 @@ A tester, a model, found that `status` named the command where it could not help
 With too many old disks, the command is not offered. With too many lost rings, `status` says that the absent replicas may have the only copies of some records.
 The command only warns of that, since the reports do not show which replicas each stream names.
 
+## A bad last write
+
+A tester, a model, lost an acknowledged write with one flipped bit ([W248](bugs/W248-excuse-trusts-dropped-write.md)). The replica took the damaged frame for a torn one, and the excuse trusted its disk.
+
+| Option | Verdict |
+|---|---|
+| Warn, and go on | The loss would still be the default |
+| Always refuse | A power cut under load can tear a write, and that is when the command is needed |
+| Record each sync's end in a second place | It would tell the two cases apart, but costs every commit another sync |
+| **Refuse, unless the operator names the replica with `--accept-torn`** | Chosen. It only makes the command refuse more, so the quorum rule stays as the model and the campaign checked it |
+| Have a returning replica keep what it discards | Not built. It cuts its log at the first conflict, which may come before it has seen the excuse. An excused leader also has uncommitted entries after a true excuse, so a warning would often be false |
+
+The bad bytes cannot serve as the note, since the next append overwrites them. The marker cannot either, since a reboot erases it. So the note is a file.
+The log's note holds an incarnation, and ends when the log names that. So nothing has to be written when the replica has caught up.
+
+Files are reused, so stale bytes after the last frame are normal. A bad frame of the log is known by its file's salt or by the hash that it follows.
+One of a ring is known by its number and its ring's name, or by its checksum once those are put right. One flipped bit cannot hide both signs.
+
 ## What was left out
 
 - The command cannot see an old disk after a reboot if no projection or archive is ahead of it. Nothing can.

@@ -41,12 +41,18 @@ pub struct Args {
     /// Why they are absent. It is kept in the log for good, as you type it
     #[arg(long, value_name = "TEXT")]
     reason: String,
+    /// State that the unreadable last writes of these replicas were torn by a power cut
+    ///
+    /// If a disk damaged one instead, the acknowledged writes or records of reads in it may be lost
+    /// for good. The log records this statement. Give it only after the command has asked for it.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    accept_torn: Vec<Peer>,
 }
 
 /// The operator's connections to the replicas that are not excused.
 type Others = BTreeMap<LogId, Control>;
 
-pub fn run(Args { config, mut names, reason }: Args) -> anyhow::Result<()> {
+pub fn run(Args { config, mut names, reason, accept_torn }: Args) -> anyhow::Result<()> {
     ensure!(!reason.trim().is_empty(), "--reason is empty; say why the replicas are absent");
     ensure!(reason.len() <= MAX_REASON_BYTES, "--reason may have {MAX_REASON_BYTES} bytes at most");
     let home = config.home()?;
@@ -56,7 +62,7 @@ pub fn run(Args { config, mut names, reason }: Args) -> anyhow::Result<()> {
     names.sort();
     names.dedup();
     block_on(async {
-        let drawn = draw_up(&config, &operator, &names).await;
+        let drawn = draw_up(&config, &operator, &names, &accept_torn).await;
         let (excuse, mut others) = drawn.context("nothing has been excused")?;
         let give = others.iter_mut().map(async |(id, control)| {
             let taken = control.excuse(excuse.clone(), reason.clone()).await;
@@ -69,6 +75,13 @@ pub fn run(Args { config, mut names, reason }: Args) -> anyhow::Result<()> {
              reboots while they are away, you may have to run this again.",
             list(&names)
         );
+        if !excuse.torn.is_empty() {
+            say!(
+                "It also records that you accepted a torn write on {}. Copy the excused replicas' \
+                 folders before you start them again, since they discard what the log now lacks.",
+                list(&Vec::from_iter(excuse.torn.iter().copied().map(Peer::Log)))
+            );
+        }
         for &id in
             others.keys().filter(|&&id| excuse.vouched(id).is_some_and(|it| it.life.is_none()))
         {
@@ -86,12 +99,14 @@ async fn draw_up(
     config: &Config,
     operator: &Membership,
     names: &[Peer],
+    torn: &[Peer],
 ) -> anyhow::Result<(Excuse, Others)> {
     let log = |&name| match config.member(name)?.name {
         Peer::Log(id) => Ok(id),
         _ => bail!("{name} is a projection, and the log never waits for one"),
     };
     let excused = names.iter().map(log).collect::<anyhow::Result<Vec<_>>>()?;
+    let torn = torn.iter().map(log).collect::<anyhow::Result<Vec<_>>>()?;
     let replicas = config.roster.logs().count();
     UnsafeExcuse::check_count(excused.len(), replicas)?;
     let vouched = only(config, |name| name.is_log() && !names.contains(&name));
@@ -115,7 +130,7 @@ async fn draw_up(
     });
     let accounts = try_join_all(ask).await?.into_iter().collect();
     let id = ExcuseId(rand::random());
-    Ok((draw_up_excuse(id, replicas, &excused, &accounts, &sightings)?, others))
+    Ok((draw_up_excuse(id, replicas, &excused, &torn, &accounts, &sightings)?, others))
 }
 
 fn only(config: &Config, is_kept: impl Fn(Peer) -> bool) -> Roster {

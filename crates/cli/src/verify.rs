@@ -296,8 +296,13 @@ fn report_log(log: &dyn LogCopy, against: Against<'_>) -> anyhow::Result<()> {
     for excuse in &found.excuses {
         let excused = Vec::from_iter(excuse.excused.iter().copied().map(Peer::Log));
         let (position, time) = (excuse.position, &excuse.time);
+        let torn = Vec::from_iter(excuse.torn.iter().copied().map(Peer::Log));
+        let mut stated = list(&excused);
+        if !torn.is_empty() {
+            stated += &format!(", and accepts the loss of a torn write on {}", list(&torn));
+        }
         // Quoted, so that no reason can pass for another line of this report.
-        say!("  entry {position}, at {time}, excuses {}: {:?}", list(&excused), excuse.reason);
+        say!("  entry {position}, at {time}, excuses {stated}: {:?}", excuse.reason);
     }
     if found.compared < found.other_committed {
         say!(

@@ -22,6 +22,9 @@ pub struct Excuse {
     pub replicas: Vec<Option<Vouched>>,
     /// The end of the most complete of their logs. The excuse holds for no log that lacks it.
     pub best: Tip,
+    /// The replicas that had dropped a bad last write. The operator has stated that each was torn by
+    /// a power cut, and so never acknowledged.
+    pub torn: Vec<LogId>,
 }
 
 /// One running replica's memories, both of which end with a reboot.

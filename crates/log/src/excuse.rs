@@ -25,6 +25,11 @@ pub struct Account {
     pub has_been_led: bool,
     /// Its disk is blank, or is known to have lost entries that it has not yet got back.
     pub has_forgotten: bool,
+    /// It has dropped a bad last write, which it may have acknowledged, and has not caught up since.
+    /// Its driver adds the witness's ring to this.
+    pub has_dropped_end: bool,
+    /// An open stream names a ring that its witness has lost. Its driver fills this in.
+    pub has_lost_ring: bool,
     /// Its hashes at the positions that were asked for, as far as it has them in memory.
     pub tips: Vec<Tip>,
 }
@@ -67,6 +72,15 @@ pub enum UnsafeExcuse {
          of the other replicas'. So one of their disks is old, and acknowledged writes would be lost"
     )]
     Contradicted { by: String, position: Position, best: LogId },
+    #[error(
+        "the last write to the log or the records of reads was unreadable on {names}, and has been \
+         dropped. If a power cut tore it, it was never acknowledged. But if the disk damaged it \
+         later, the excused replicas may have the only copy, and the two cases look the same. Start \
+         an excused replica if you can. Otherwise add `--accept-torn {names}`, by which you accept \
+         that the acknowledged writes or records of reads in that last write may be lost for good",
+        names = Vec::from_iter(.0.iter().map(LogId::to_string)).join(",")
+    )]
+    DroppedEnd(Vec<LogId>),
 }
 
 /// Why a replica has not taken an excuse.
@@ -96,17 +110,21 @@ impl Account {
             last: storage.last(),
             has_been_led: storage.founded_at().is_some_and(|at| at < storage.last().position),
             has_forgotten: core.has_forgotten(),
+            has_dropped_end: core.has_dropped_end(),
+            has_lost_ring: false,
             tips: positions.iter().filter_map(|&it| storage.tail.tip_at(it)).collect(),
         }
     }
 }
 
 /// The excuse of `excused`, among so many `replicas`. Gather the sightings first, and then the
-/// accounts of the others, at the sightings' positions.
+/// accounts of the others, at the sightings' positions. The operator states that the bad last writes
+/// of the replicas in `torn` were never acknowledged.
 pub fn draw_up_excuse(
     id: ExcuseId,
     replicas: usize,
     excused: &[LogId],
+    torn: &[LogId],
     accounts: &BTreeMap<LogId, Account>,
     sightings: &[Sighting],
 ) -> Result<Excuse, UnsafeExcuse> {
@@ -126,9 +144,18 @@ pub fn draw_up_excuse(
         }
         sightings.iter().try_for_each(|sighting| sighting.check(best, account))?;
     }
+    // This comes last, so that nobody is asked to accept a risk and then refused anyway.
+    let dropped = others.iter().filter(|(_, it)| it.has_dropped_end).map(|(&id, _)| id);
+    let (torn, unexplained): (Vec<_>, Vec<_>) = dropped.partition(|id| torn.contains(id));
+    let is_doubtful = |(id, it): &(&LogId, &&Account)| {
+        it.has_forgotten || it.has_lost_ring || unexplained.contains(id)
+    };
+    if !unexplained.is_empty() && others.iter().filter(is_doubtful).count() > spare {
+        return Err(UnsafeExcuse::DroppedEnd(unexplained));
+    }
     let vouch = |it: &&Account| Vouched { incarnation: it.incarnation, life: it.life };
     let replicas = ids.map(|id| others.get(&id).map(vouch)).collect();
-    Ok(Excuse { id, replicas, best: account.last })
+    Ok(Excuse { id, replicas, best: account.last, torn })
 }
 
 impl Sighting {

@@ -146,6 +146,7 @@ impl Replica {
             incarnation: None,
             confirmed: false,
             has_forgotten: false,
+            has_dropped_end: false,
             commit: Position::ORIGIN,
             durable: Position::ORIGIN,
             last: Position::ORIGIN,

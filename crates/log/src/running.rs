@@ -12,7 +12,7 @@ use crate::mend::Mending;
 use crate::message::{Message, Says};
 use crate::raft::Raft;
 use crate::serve::{Feeds, Following, Loans, Parts};
-use crate::storage::{Borrower, ReadDone, Reader, Storage};
+use crate::storage::{Borrower, ReadDone, Reader, Storage, Tear};
 use crate::storage::{Outcome, Requests, Work};
 use crate::{ClientId, Effect, Input, LogError, PeerMessage, Status};
 
@@ -32,10 +32,22 @@ pub struct Running {
 
 impl Running {
     pub fn new(mended: Mending, marker: Marker, now: Now) -> Result<Self, LogError> {
-        let Mending { config, scan, mut rng, loans, .. } = mended;
-        let vote = scan.vote;
-        let mut storage = Storage::open(config.clone(), scan, rng.random(), now.time)?;
-        let mut me = marker.resume(&storage, vote, Incarnation(rng.random()))?;
+        let Mending { config, scan, mut rng, loans, has_dropped_entries, .. } = mended;
+        let (vote, disk) = (scan.vote, scan.catalog.disk.clone());
+        let (seed, fresh) = (rng.random(), Incarnation(rng.random()));
+        let is_cut = config.replicas > 1 && (scan.has_bad_end || has_dropped_entries);
+        // Opening may clear away the bad end, so that is noted first.
+        let earlier = Tear::load(&*disk)?;
+        let noted = is_cut.then(|| Tear::save(&*disk, fresh)).transpose()?;
+        let mut storage = Storage::open(config.clone(), scan, seed, now.time)?;
+        let mut me = marker.resume(&storage, vote, fresh)?;
+        // A marker that lets the incarnation go on shows that the bad end was never acknowledged.
+        let mut tear = noted.filter(|_| me.incarnation == fresh);
+        if tear.is_none() && earlier.is_some_and(|it| it.is_open(config.id, &storage)) {
+            tear = Some(Tear::save(&*disk, me.incarnation)?);
+        } else if tear.is_none() && noted.or(earlier).is_some() {
+            Tear::remove(&*disk);
+        }
         me.confirmed |= planted("plain-raft");
         // No other log can replace these, and a full disk may take no entry to commit them by.
         if config.replicas == 1 {
@@ -43,7 +55,8 @@ impl Running {
         }
         let latencies = Latencies::new(&config);
         let (excuse, clock, reach, out) = Default::default();
-        let mut core = Core { config, rng, now, storage, me, excuse, latencies, clock, reach, out };
+        let mut core =
+            Core { config, rng, now, storage, me, excuse, tear, latencies, clock, reach, out };
         let raft = Raft::new(&mut core);
         let (feeds, parts) = Default::default();
         Ok(Self { core, raft, feeds, loans, parts, marker, disk_answers: 0 })
@@ -299,6 +312,7 @@ impl Running {
             incarnation: Some(core.me.incarnation),
             confirmed: core.me.confirmed,
             has_forgotten: core.has_forgotten(),
+            has_dropped_end: core.has_dropped_end(),
             commit: storage.known_commit().position,
             durable: storage.durable().position,
             last: storage.last().position,

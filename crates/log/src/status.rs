@@ -18,6 +18,8 @@ pub struct Status {
     pub confirmed: bool,
     /// Its disk is blank, or is known to have lost entries that it has not yet got back.
     pub has_forgotten: bool,
+    /// As [`crate::Account::has_dropped_end`], for the log alone.
+    pub has_dropped_end: bool,
     pub commit: Position,
     pub durable: Position,
     pub last: Position,

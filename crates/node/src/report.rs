@@ -127,6 +127,9 @@ pub struct LogReport {
     /// Whether its disk is known to have been empty or old, and has not been confirmed since.
     #[serde(default)]
     pub old_disk: bool,
+    /// Whether it has dropped an unreadable last write, and has not caught up since.
+    #[serde(default)]
+    pub dropped_write: bool,
     /// From the leader: what is wrong with the time that entries get.
     pub clock_problem: Option<String>,
     /// From the leader: whether that stops writes.

@@ -8,6 +8,7 @@ use daybook_witness::{Collection, Config, Opening, Stream, Witness};
 const EPOCH: Epoch = Position::new(5);
 const FILE_BYTES: usize = 2 << 10;
 const CHUNK_BYTES: usize = 100;
+const RINGS: [&str; 2] = ["witness-0", "witness-1"];
 
 struct Machine {
     id: LogId,
@@ -211,5 +212,38 @@ fn each_planted_bug_fails_a_test() {
     for (bug, test) in tests {
         probe::plant(bug);
         assert!(std::panic::catch_unwind(test).is_err(), "{bug} broke nothing");
+    }
+}
+
+/// Some of these last frames are appended, and some start the other file.
+#[test]
+fn a_flip_anywhere_in_the_last_frame_is_doubted_until_no_stream_relies_on_it() {
+    let rings = |disk: &SimDisk| RINGS.map(|name| disk.read(name).unwrap().unwrap());
+    let mut writer = Machine::new();
+    for number in 0..40u64 {
+        let before = rings(&writer.disk);
+        assert_eq!(writer.append(number.saturating_sub(1), number), synced(number + 1));
+        let after = rings(&writer.disk);
+        let file = usize::from(before[0] == after[0]);
+        let changed = (0..FILE_BYTES).filter(|&at| before[file][at] != after[file][at]);
+        let rebooted = |disk| Machine { disk, named: writer.named, boot: 1, ..Machine::new() };
+        let mut whole = rebooted(writer.disk.copy(0));
+        whole.restart();
+        assert!(!whole.witness.has_dropped_end());
+        for offset in changed.take(24) {
+            let mut machine = rebooted(writer.disk.copy(0));
+            machine.disk.flip_bit(RINGS[file], offset as u64, (offset % 8) as u8);
+            // By the third start, both files have been written again.
+            for _ in 0..3 {
+                machine.lose_power();
+                assert!(machine.witness.has_dropped_end(), "frame {number}, at {offset}");
+            }
+            machine.hear(ToWitness::Census { at: EPOCH, open: vec![(EPOCH, Some(machine.named))] });
+            assert!(machine.witness.end_doubt(EPOCH).is_none());
+            machine.hear(ToWitness::Census { at: EPOCH.next(), open: Vec::new() });
+            machine.witness.end_doubt(EPOCH).unwrap()(&machine.disk);
+            machine.restart();
+            assert!(!machine.witness.has_dropped_end());
+        }
     }
 }

@@ -10,7 +10,8 @@ use crate::crashes::copy_folder;
 use crate::harness::{Cluster, Ledger, Signal, end_all, until};
 use crate::witnesses::{Reads, SCHEMA, gaps};
 
-const EXCUSE: &str = "excuse log1 log2 --reason outage";
+/// A process that is killed under load may leave a torn write.
+const EXCUSE: &str = "excuse log1 log2 --accept-torn log3,log4,log5 --reason outage";
 const REASON: &str = "site \"east\" has no power;\n  ticket №4711 ";
 
 /// Starts stopped log replicas as after a reboot of their machines.
@@ -39,8 +40,11 @@ async fn an_excused_site_costs_no_write_and_no_record_of_a_read() {
     reads.until_killed(&cluster, end_all(&pids, Signal::KILL)).await;
     boot(&mut cluster, &["log3"]).await;
     assert_stopped(&cluster).await;
-    assert!(cluster.run("status").await.contains("`daybook excuse log1 log2 --reason"));
-    let mut command = cluster.command("excuse log2 log1 --config daybook-data --reason");
+    let is_torn = cluster.survey().await.logs().any(|(_, log)| log.dropped_write);
+    let advice = if is_torn { "--accept-torn" } else { "`daybook excuse log1 log2 --reason" };
+    assert!(cluster.run("status").await.contains(advice));
+    let words = "excuse log2 log1 --accept-torn log3 --config daybook-data --reason";
+    let mut command = cluster.command(words);
     let output = command.arg(REASON).output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     let said = String::from_utf8(output.stdout).unwrap();

@@ -43,6 +43,8 @@ pub struct RecordedExcuse {
     /// The entry's, in UTC.
     pub time: String,
     pub excused: Vec<LogId>,
+    /// As [`Excuse::torn`].
+    pub torn: Vec<LogId>,
     pub reason: String,
 }
 
@@ -169,7 +171,13 @@ impl Pass<'_> {
         if let Some(excuse) = Excuse::in_body(&body).map_err(undecodable)? {
             let time = text::to_string(Type::TIMESTAMPTZ, &header.time.into(), &Context::default());
             let (excused, reason) = (excuse.excused().collect(), body.label.reason.into());
-            self.excuses.push(RecordedExcuse { position, time, excused, reason });
+            self.excuses.push(RecordedExcuse {
+                position,
+                time,
+                excused,
+                torn: excuse.torn,
+                reason,
+            });
         }
         self.latest = (header.term, header.time);
         self.take_leaf(Hash::leaf(entry))

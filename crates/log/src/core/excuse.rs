@@ -33,6 +33,11 @@ impl Core {
         self.me.has_forgotten || self.has_retired(self.config.id, self.me.incarnation)
     }
 
+    /// Whether it has dropped a bad end of its log, and has not caught up with a leader since.
+    pub fn has_dropped_end(&self) -> bool {
+        self.tear.is_some_and(|tear| tear.is_open(self.config.id, &self.storage))
+    }
+
     /// What this replica's votes and acknowledgements say that they were given under.
     pub fn excuse_id(&self) -> Option<ExcuseId> {
         self.excuse.as_ref().map(|held| held.excuse.id)

@@ -31,6 +31,7 @@ pub struct Core {
     pub storage: Storage,
     pub me: HardState,
     pub excuse: Option<HeldExcuse>,
+    pub tear: Option<crate::storage::Tear>,
     pub latencies: Latencies,
     pub clock: clock::Clock,
     pub reach: reach::Reach,

@@ -153,6 +153,14 @@ pub fn find_all(bytes: &[u8], salt: u64, offset: u64) -> impl Iterator<Item = Fr
     })
 }
 
+/// Whether `rest`, which follows a file's last good frame, has what is left of another after `last`.
+/// Either the salt or that hash shows it, so damage to one of them does not hide it.
+pub fn has_remains(rest: &[u8], salt: u64, last: Tip) -> bool {
+    let header = &rest[..rest.len().min(HEADER_BYTES)];
+    memchr::memmem::find(rest, &salt.to_le_bytes()).is_some()
+        || last != Tip::ORIGIN && memchr::memmem::find(header, &last.hash.0).is_some()
+}
+
 impl<'a> Frame<'a> {
     pub fn end(&self) -> u64 {
         self.offset + (HEADER_BYTES + self.entries.bytes.len()) as u64

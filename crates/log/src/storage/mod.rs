@@ -21,6 +21,7 @@ pub mod segment;
 mod settle;
 mod survey;
 mod tail;
+mod tear;
 mod upkeep;
 pub mod vote;
 mod write_rate;
@@ -44,6 +45,7 @@ pub(crate) use job::{Outcome, Requests, Work};
 pub use lending::{Borrower, LendJob, Lent, Shelf};
 pub use scan::{Hole, Scan};
 pub use settle::set_aside;
+pub use tear::Tear;
 pub use writer::{WriteDone, WriteJob};
 
 use crate::incarnations::Incarnations;

@@ -46,6 +46,8 @@ pub struct Scan {
     pub overlapped: Vec<Segment>,
     /// Whether the newest open segment has intact frames that are no part of the log.
     pub has_strays: bool,
+    /// Whether a write follows the end of the log, which was either torn or damaged afterwards.
+    pub has_bad_end: bool,
     pub cluster: Option<ClusterId>,
     pub vote: Vote,
     /// As [`vote::Ballot::is_founder`].
@@ -88,6 +90,7 @@ impl Scan {
             rejected,
             overlapped,
             has_strays: false,
+            has_bad_end: false,
             cluster,
             vote: vote.max(Vote { term: base.term, choice: None }),
             is_founder: ballot.is_some_and(|ballot| ballot.is_founder),
@@ -146,7 +149,10 @@ impl Scan {
         }
         if let Some(written) = written {
             self.last_write = Some((name, written));
+            self.has_bad_end = false;
         }
+        let rest = bytes.get(segment.used_bytes() as usize..).unwrap_or_default();
+        self.has_bad_end |= frame::has_remains(rest, segment.salt(), self.last);
         Ok(())
     }
 

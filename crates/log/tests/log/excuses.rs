@@ -1,6 +1,6 @@
 //! The operator's excuse: what it allows, what ends it, and when it is refused.
 
-use daybook_disk::SimDisk;
+use daybook_disk::{Disk, SimDisk};
 use daybook_format::excuse::{Excuse, ExcuseId};
 use daybook_format::{LogId, Tip};
 use daybook_log::{ExcuseRefused, Sighting, Sizes, UnsafeExcuse, draw_up_excuse};
@@ -8,11 +8,22 @@ use daybook_log::{ExcuseRefused, Sighting, Sizes, UnsafeExcuse, draw_up_excuse};
 use crate::cluster::{CLUSTER, Cluster};
 use crate::old_disks::stays_leaderless;
 
+const FRAME_HEADER_BYTES: usize = 125;
+
 fn id(machine: usize) -> LogId {
     LogId(machine as u8)
 }
 
 fn draw_up(cluster: &Cluster, absent: &[usize], seen: &[Tip]) -> Result<Excuse, UnsafeExcuse> {
+    draw_up_accepting(cluster, absent, &[], seen)
+}
+
+fn draw_up_accepting(
+    cluster: &Cluster,
+    absent: &[usize],
+    torn: &[LogId],
+    seen: &[Tip],
+) -> Result<Excuse, UnsafeExcuse> {
     let positions: Vec<_> = seen.iter().map(|tip| tip.position).collect();
     let account = |machine: usize| {
         Some((id(machine), cluster.machines[machine].replica.as_ref()?.account(&positions)?))
@@ -22,7 +33,7 @@ fn draw_up(cluster: &Cluster, absent: &[usize], seen: &[Tip]) -> Result<Excuse, 
         |tip: &Tip| Sighting { by: "proj1".into(), position: tip.position, hash: Some(tip.hash) };
     let (absent, seen) = (absent.iter().copied().map(id), seen.iter().map(sighting));
     let (absent, seen) = (Vec::from_iter(absent), Vec::from_iter(seen));
-    draw_up_excuse(ExcuseId(cluster.now_ms), cluster.replicas, &absent, &accounts, &seen)
+    draw_up_excuse(ExcuseId(cluster.now_ms), cluster.replicas, &absent, torn, &accounts, &seen)
 }
 
 fn give(cluster: &mut Cluster, excuse: &Excuse, machine: usize) -> Result<(), ExcuseRefused> {
@@ -109,6 +120,63 @@ fn a_projection_exposes_an_old_disk_that_a_reboot_has_hidden() {
     let best = draw_up(&cluster, &[a, b], &[]).unwrap().best;
     let refusal = draw_up(&cluster, &[a, b], &[Tip { hash: Tip::ORIGIN.hash, ..best }]);
     assert!(matches!(refusal, Err(UnsafeExcuse::Contradicted { .. })), "{refusal:?}");
+}
+
+/// The newest open segment, and the offset in it of the frame that ends the log at `last`.
+fn last_frame(disk: &SimDisk, last: Tip) -> (String, u64) {
+    let open = disk.list().unwrap().into_iter().rev().filter(|name| name.ends_with(".open"));
+    let find = |name: String| {
+        let bytes = disk.read(&name).unwrap()?;
+        let hash_at = bytes.windows(32).position(|it| it == last.hash.0)?;
+        Some((name, (hash_at + 32 - FRAME_HEADER_BYTES) as u64))
+    };
+    open.into_iter().find_map(find).expect("the last entry is in an open segment")
+}
+
+#[test]
+fn a_flip_anywhere_in_the_last_write_is_not_vouched_for_unawares() {
+    let (mut cluster, [a, b, c, ..], _) = lose_a_site();
+    reboot(&mut cluster, c);
+    let (last, whole) = (cluster.replica(c).last(), cluster.machines[c].disk.copy(0));
+    let (name, frame) = last_frame(&whole, last);
+    for offset in frame..frame + FRAME_HEADER_BYTES as u64 + 8 {
+        let damaged = whole.copy(0);
+        assert!(damaged.flip_bit(&name, offset, (offset % 8) as u8));
+        cluster.cut_power(c);
+        cluster.swap_disk(c, damaged);
+        assert!(cluster.replica(c).last().position < last.position);
+        let refusal = Err(UnsafeExcuse::DroppedEnd(vec![id(c)]));
+        assert_eq!(draw_up(&cluster, &[a, b], &[]), refusal, "at {offset}");
+        assert_eq!(draw_up_accepting(&cluster, &[a, b], &[id(a)], &[]), refusal);
+    }
+    assert_eq!(draw_up_accepting(&cluster, &[a, b], &[id(c)], &[]).unwrap().torn, [id(c)]);
+}
+
+#[test]
+fn a_dropped_write_is_remembered_until_the_replica_has_caught_up() {
+    let (mut cluster, [a, b, c, ..], _) = lose_a_site();
+    reboot(&mut cluster, c);
+    let disk = cluster.machines[c].disk.copy(0);
+    let (name, frame) = last_frame(&disk, cluster.replica(c).last());
+    disk.flip_bit(&name, frame + FRAME_HEADER_BYTES as u64, 0);
+    cluster.cut_power(c);
+    cluster.swap_disk(c, disk);
+    // As the first append of a catch-up would, this leaves no trace of the bad frame.
+    let file = cluster.machines[c].disk.open(&name).unwrap();
+    file.write_at(frame, &[0; FRAME_HEADER_BYTES]).and_then(|()| file.sync()).unwrap();
+    for stop in [Cluster::kill, Cluster::cut_power, Cluster::kill] {
+        stop(&mut cluster, c);
+        cluster.start(c);
+        cluster.run(100);
+        assert_eq!(draw_up(&cluster, &[a, b], &[]), Err(UnsafeExcuse::DroppedEnd(vec![id(c)])));
+    }
+    // With only one replica excused, there is room in the minority for that disk.
+    cluster.start(b);
+    assert_eq!(draw_up(&cluster, &[a], &[]).unwrap().torn, []);
+    cluster.heal_and_check();
+    assert!(!cluster.status(c).has_dropped_end);
+    reboot(&mut cluster, c);
+    assert!(!cluster.status(c).has_dropped_end);
 }
 
 #[test]

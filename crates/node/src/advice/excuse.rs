@@ -66,7 +66,7 @@ pub fn offer_for_records(survey: &Survey) -> String {
 }
 
 /// A sentence to follow the advice to bring the absent log replicas back. It is empty if the reports
-/// already show that the command would refuse.
+/// already show that the command would refuse, whatever the operator states.
 pub fn offer(survey: &Survey) -> String {
     let absent = absent(survey);
     let sound = others(survey, &absent).filter(|log| !log.old_disk);
@@ -86,6 +86,18 @@ pub fn offer(survey: &Survey) -> String {
         || survey.nodes.iter().any(is_obstacle)
     {
         return String::new();
+    }
+    let has_dropped = |node: &Report| {
+        !absent.contains(&node.name)
+            && node.log().is_some_and(|log| log.dropped_write && !log.old_disk)
+    };
+    let dropped = names(survey, has_dropped);
+    if sound.saturating_sub(dropped.len()) * 2 < survey.logs().count() {
+        return format!(
+            " An unreadable last write was dropped on {}, and the absent may have its only copy. So \
+             `daybook excuse` refuses, unless you accept that loss with --accept-torn.",
+            list(&dropped)
+        );
     }
     format!(
         " If that will take long, and no other replica's disk has been replaced or put back from a \

@@ -373,11 +373,12 @@ fn down(survey: &Survey) -> Option<Advice> {
         Some(0) if first.is_log() => " Writes stop if one more log replica does.",
         _ => "",
     };
-    // That is how a false excuse comes to light.
+    // After a false excuse, a replica that returns may discard the only copy without a word.
     let if_forked = match first.is_log() && survey.leader().is_some() {
         true => {
-            " If a log replica then exits, saying that the leader's log differs from its own, keep \
-             its folder: it may have the only copy of some writes."
+            " If a log replica was excused, copy its folder first. If one exits, saying that the \
+             leader's log differs from its own, keep its folder. Either may have the only copy of \
+             some writes."
         }
         false => "",
     };

@@ -38,6 +38,7 @@ fn healthy() -> Survey {
             doubted_witness: false,
             lost_records: false,
             old_disk: false,
+            dropped_write: false,
             blank_disks: 0,
             leader,
             commit_position,
@@ -155,6 +156,10 @@ fn an_excuse_is_offered_only_where_it_could_be_true() {
     let RoleReport::Log(log) = &mut with_old_disk.nodes[0].role else { unreachable!() };
     log.old_disk = true;
     assert!(!offers(&with_old_disk));
+    let RoleReport::Log(log) = &mut with_old_disk.nodes[0].role else { unreachable!() };
+    (log.old_disk, log.dropped_write) = (false, true);
+    let warns = |it: &Advice| it.remedy.contains("last write was dropped on log1");
+    assert!(!offers(&with_old_disk) && advise(&with_old_disk, 1).iter().any(warns));
     let RoleReport::Projection(projection) = &mut survey.nodes[5].role else { unreachable!() };
     projection.cluster_version = Some(ClusterVersion::SEVENTH.0);
     assert!(!offers(&survey));
@@ -168,7 +173,7 @@ fn an_excuse_is_offered_only_where_it_could_be_true() {
     log.lost_records = true;
     assert!(!offers(&survey));
     let says = |words| advise(&survey, 1).iter().any(|it| it.remedy.contains(words));
-    assert!(says("log4 and log5 may have the only copies") && says("keep its folder"));
+    assert!(says("log4 and log5 may have the only copies") && says("copy its folder"));
 
     // The two answer the operator, and are cut off from the rest.
     let mut survey = healthy();

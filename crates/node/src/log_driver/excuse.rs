@@ -9,8 +9,11 @@ use super::LogHandle;
 impl LogHandle {
     /// `None` while it takes no part in the log.
     pub async fn account(&self, positions: &[Position]) -> Option<Account> {
-        let life = self.inbox.witness.life().await;
-        Some(Account { life, ..self.inspect(|replica| replica.account(positions))? })
+        let witness = &self.inbox.witness;
+        let life = witness.life().await;
+        let account = self.inspect(|replica| replica.account(positions))?;
+        let has_dropped_end = account.has_dropped_end || witness.has_dropped_end();
+        Some(Account { life, has_dropped_end, has_lost_ring: witness.has_lost_ring(), ..account })
     }
 
     pub fn accept_excuse(&self, excuse: Excuse, reason: String) -> Result<(), ExcuseRefused> {

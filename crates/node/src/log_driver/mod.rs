@@ -153,6 +153,7 @@ impl LogHandle {
                 doubted_witness: !self.inbox.witness.is_sound(),
                 lost_records: self.inbox.witness.has_lost_ring(),
                 old_disk: status.has_forgotten,
+                dropped_write: status.has_dropped_end || self.inbox.witness.has_dropped_end(),
                 slow_disk: status.is_disk_slow,
                 clock_problem: status.troubles.iter().find(of_time).map(Trouble::to_string),
                 clocks_disagree: status.troubles.contains(&Trouble::ClocksDisagree),

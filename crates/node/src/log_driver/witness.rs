@@ -30,7 +30,7 @@ pub(super) struct WitnessHandle {
     /// If it is full, the thread has yet to look.
     wake: mpsc::SyncSender<()>,
     /// The commit point when this process first knew itself confirmed.
-    pub confirmed_at: OnceLock<Position>,
+    pub confirmed_at: Arc<OnceLock<Position>>,
 }
 
 struct Shared {
@@ -63,10 +63,14 @@ impl WitnessHandle {
         let shared = Arc::new(Shared { witness, network: network.clone(), figures, ride });
         let (wake, woken) = mpsc::sync_channel(1);
         let (own, memory, boot) = (shared.clone(), marker.disk.clone(), marker.boot);
+        let confirmed_at = Arc::new(OnceLock::new());
+        let since = confirmed_at.clone();
         spawn_worker("witness", Priority::Normal, move || {
             let open =
                 || Witness::open(&Config::new(cluster, id, boot, rand::random()), &*disk, &*memory);
             for () in woken {
+                let tidy = since.get().and_then(|&at| own.witness.lock().as_mut()?.end_doubt(at));
+                tidy.into_iter().for_each(|tidy| tidy(&*disk));
                 if let Err(error) = own.write_all(open) {
                     if !std::mem::replace(&mut own.figures.lock().is_failing, true) {
                         tracing::warn!(%error, "this replica cannot witness records of reads");
@@ -75,7 +79,7 @@ impl WitnessHandle {
                 }
             }
         });
-        Self { shared, wake, confirmed_at: OnceLock::new() }
+        Self { shared, wake, confirmed_at }
     }
 
     pub fn figures(&self) -> RingFigures {
@@ -94,7 +98,8 @@ impl WitnessHandle {
 
     pub fn hear(&self, from: ProjectionId, message: ToWitness) {
         let mut slot = self.shared.witness.lock();
-        let needs_thread = slot.is_none() || matches!(message, ToWitness::Append { .. });
+        let needs_thread = slot.as_ref().is_none_or(Witness::has_dropped_end)
+            || matches!(message, ToWitness::Append { .. });
         let reply = slot.as_mut().map(|it| it.hear(clock::time(), from, message)).transpose();
         if reply.is_err() {
             *slot = None;
@@ -121,6 +126,10 @@ impl WitnessHandle {
 
     pub fn has_lost_ring(&self) -> bool {
         self.shared.witness.lock().as_ref().is_some_and(|it| it.keeper().has_lost_ring())
+    }
+
+    pub fn has_dropped_end(&self) -> bool {
+        self.shared.witness.lock().as_ref().is_some_and(Witness::has_dropped_end)
     }
 
     /// Whether it is known that no record of a read relies on what an earlier life may have lost.

@@ -183,7 +183,12 @@ impl World {
             |&index: &usize| Some((self.logs[index].id, self.account(index, &sightings)?));
         let accounts: BTreeMap<_, _> = others.iter().filter_map(account).collect();
         let id = ExcuseId(self.rng.random());
-        let excuse = draw_up_excuse(id, count, &excused, &accounts, &sightings);
+        let draw_up = |torn: &[_]| draw_up_excuse(id, count, &excused, torn, &accounts, &sightings);
+        // The disks that have been damaged are among the doubted, so the other bad ends were torn.
+        let excuse = draw_up(&[]).or_else(|refusal| match refusal {
+            UnsafeExcuse::DroppedEnd(torn) => draw_up(&torn),
+            _ => Err(refusal),
+        });
         let is_called_false =
             matches!(excuse, Err(UnsafeExcuse::Beyond { .. } | UnsafeExcuse::Contradicted { .. }));
         assert!(!is_called_false, "a true excuse was refused: {excuse:?}");
@@ -214,8 +219,13 @@ impl World {
     fn account(&self, index: usize, sightings: &[Sighting]) -> Option<Account> {
         let log = Some(&self.logs[index]).filter(|log| log.machine.held.is_none())?;
         let positions: Vec<_> = sightings.iter().map(|it| it.position).collect();
-        let life = log.witness.running.as_ref().map(|it| it.keeper().life());
-        Some(Account { life, ..log.replica.as_ref()?.account(&positions)? })
+        let mut account = log.replica.as_ref()?.account(&positions)?;
+        if let Some(witness) = &log.witness.running {
+            account.life = Some(witness.keeper().life());
+            account.has_dropped_end |= witness.has_dropped_end();
+            account.has_lost_ring = witness.keeper().has_lost_ring();
+        }
+        Some(account)
     }
 
     /// A site loses power, and twice over some of the other replicas reboot and it is excused.

@@ -9,6 +9,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const VERSION: u8 = 1;
+/// The checksum and the length.
+const HEADER_BYTES: usize = 12;
 
 /// Returns its bytes, and its checksum, which seeds that of the frame after it.
 pub fn encode(value: &impl Serialize, seed: u64) -> (Vec<u8>, u64) {
@@ -28,6 +30,18 @@ pub fn has_any<T: DeserializeOwned>(bytes: &[u8], is_wanted: impl Fn(T) -> bool)
         Some(is_wanted(start) && xxh3_64_with_seed(content, seed) == checksum)
     };
     (0..bytes.len()).any(|at| follows(at) == Some(true))
+}
+
+/// Whether `bytes` begin with what is left of a value that began with `start`. If the damage is in
+/// that start itself, the checksum shows it.
+pub fn has_remains(bytes: &[u8], seed: u64, start: &impl Serialize) -> bool {
+    let start = postcard::to_extend(start, vec![VERSION]).expect("a vector takes any value");
+    let is_mended = |(checksum, content): (u64, &[u8])| {
+        let mended = content.get(start.len()..).map(|rest| [&start, rest].concat());
+        mended.is_some_and(|mended| xxh3_64_with_seed(&mended, seed) == checksum)
+    };
+    bytes.get(HEADER_BYTES..).is_some_and(|content| content.starts_with(&start))
+        || split(&mut Decoder(bytes)).is_ok_and(is_mended)
 }
 
 /// Takes a checksum, and what it is of.

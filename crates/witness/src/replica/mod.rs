@@ -12,7 +12,7 @@ use std::time::Duration;
 use daybook_disk::{Disk, File, is_damage};
 use daybook_format::probe::{planted, reached};
 use daybook_format::witness::{Epoch, FromWitness, Life, ToWitness};
-use daybook_format::{ClusterId, LogId, ProjectionId, Time};
+use daybook_format::{ClusterId, LogId, Position, ProjectionId, Time};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,6 +20,9 @@ pub use keeper::{Keeper, Promises};
 use ring::{Found, Frame, Ring, Write};
 
 const MARKER: &str = "witness";
+/// An empty file beside the ring. It is there from when a bad last frame is dropped, which the ring
+/// soon overwrites, until no open stream relies on an earlier life.
+const TORN: &str = "torn-ring";
 /// No cluster has more.
 const MOST_REPLICAS: u8 = 16;
 
@@ -62,6 +65,8 @@ pub struct Witness {
     marker: Marker,
     marker_file: Arc<dyn File>,
     owner: u64,
+    /// As [`TORN`].
+    is_torn: bool,
     silence: Duration,
     /// For each stream, when its writer was last heard, or else when the stream was first heard of.
     heard: BTreeMap<Epoch, (Time, Option<ProjectionId>)>,
@@ -107,10 +112,16 @@ impl Witness {
             if marked.is_some() { memory.open(MARKER) } else { memory.create(MARKER) }?;
         let marked = frame::decode::<Marker>(&mut &marked.unwrap_or_default()[..], owner)?;
         let marked = marked.map(|(it, _)| it).filter(|it| it.boot == config.boot);
-        let (mut ring, Found { frames, is_whole, strays }) =
+        let (mut ring, Found { frames, is_whole, has_bad_end, strays }) =
             Ring::open(data, owner, &others, config.file_bytes)?;
         let last = frames.last().map(|it| (it.life, it.number));
         let (life, promises) = resume(marked, last, is_whole, config.fresh);
+        // A marker that lets the life go on shows that the bad frame was never acknowledged.
+        let is_cut = has_bad_end && last.is_some_and(|(earlier, _)| earlier != life);
+        if is_cut {
+            note_tear(data)?;
+        }
+        let is_torn = is_cut || data.list()?.iter().any(|name| name == TORN);
         // A stream has one writer, so any copy of it is good. Only its own vouch for a life.
         let runs = frames.into_iter().flat_map(|it| it.runs).chain(strays).collect();
         let keeper = Keeper::new(life, promises, runs, config.file_bytes / 2);
@@ -118,13 +129,27 @@ impl Witness {
         ring.begin(&Frame { number: frame, life, runs: keeper.everything() })?;
         let marker = Marker { boot: config.boot, life, frame, promises: Promises::default() };
         let (ring, silence, heard) = (Some(ring), config.silence, BTreeMap::new());
-        let mut witness = Self { keeper, ring, marker, marker_file, owner, silence, heard };
+        let mut witness =
+            Self { keeper, ring, marker, marker_file, owner, is_torn, silence, heard };
         witness.mark()?;
         Ok(witness)
     }
 
     pub fn keeper(&self) -> &Keeper {
         &self.keeper
+    }
+
+    /// Whether it has dropped a bad last frame, which may have had acknowledged records.
+    pub fn has_dropped_end(&self) -> bool {
+        self.is_torn
+    }
+
+    /// Ends that doubt once it is sound, as [`Keeper::is_sound`]. Run what it returns where that may
+    /// block. A file that stays behind can only cause a needless refusal of an excuse.
+    pub fn end_doubt(&mut self, since: Position) -> Option<fn(&dyn Disk)> {
+        let is_over = self.is_torn && self.keeper.is_sound(since);
+        self.is_torn &= !is_over;
+        is_over.then_some(|data| _ = data.remove(TORN))
     }
 
     /// Returns the reply. After an error here or in [`Witness::finish`], drop it and open another.
@@ -187,6 +212,15 @@ impl Witness {
     fn mark(&mut self) -> io::Result<()> {
         self.marker.promises.clone_from(self.keeper.promises());
         self.marker_file.write_at(0, &frame::encode(&self.marker, self.owner).0)
+    }
+}
+
+/// A full disk must still witness, so it goes without.
+fn note_tear(data: &dyn Disk) -> io::Result<()> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match data.create(TORN) {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(()),
+        created => created.and_then(|_| data.sync()),
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Found {
     pub frames: Vec<Frame>,
     /// False if a later frame may have been synced, and then lost.
     pub is_whole: bool,
+    /// Whether the next frame is there and unreadable. It was either torn or damaged afterwards.
+    pub has_bad_end: bool,
     /// What other replicas of the cluster wrote there, as when disks have been mixed up.
     pub strays: Vec<Run>,
 }
@@ -75,7 +77,7 @@ impl Ring {
         let mut strays = [Vec::new(), Vec::new()];
         for (file, strays) in both.iter().zip(&mut strays) {
             for &other in others {
-                strays.extend(read_frames(&mut &file.bytes[..], other)?);
+                strays.extend(read_frames(&mut &file.bytes[..], other)?.0);
             }
         }
         let start = |at: usize| [&both[at].frames, &strays[at]].map(|it| Some(it.first()?.number));
@@ -96,12 +98,17 @@ impl Ring {
                     && !frame::has_any(&file.bytes, is_later)
             })
         });
+        let has_bad_end = frames.last().is_some_and(|last| {
+            let (next, (offset, seed)) = ((last.number + 1, last.life.ring), both[current].end);
+            frame::has_remains(&both[current].bytes[offset..], seed, &next)
+                || frame::has_remains(&both[1 - current].bytes, owner, &next)
+        });
         let sizes = both.each_ref().map(|it| if it.is_blank() { 0 } else { it.bytes.len() });
         let files = both.map(|it| it.file);
         disk.sync()?;
         Ok((
             Self { files, sizes, file_bytes, owner, current, end: None },
-            Found { frames, is_whole, strays },
+            Found { frames, is_whole, has_bad_end, strays },
         ))
     }
 
@@ -162,6 +169,8 @@ struct Opened {
     file: Arc<dyn File>,
     bytes: Vec<u8>,
     frames: Vec<Frame>,
+    /// Where its frames end, and the last one's checksum.
+    end: (usize, u64),
     /// Its frames break off at a wiped sector, which no torn write over the filler leaves.
     ends_in_zeros: bool,
 }
@@ -172,14 +181,14 @@ impl Opened {
     }
 }
 
-/// Takes the frames that chain on from `seed`.
-fn read_frames(input: &mut &[u8], mut seed: u64) -> io::Result<Vec<Frame>> {
+/// Takes the frames that chain on from `seed`. Returns the seed of the next one too.
+fn read_frames(input: &mut &[u8], mut seed: u64) -> io::Result<(Vec<Frame>, u64)> {
     let mut frames = Vec::new();
     while let Some((frame, checksum)) = frame::decode(input, seed)? {
         frames.push(frame);
         seed = checksum;
     }
-    Ok(frames)
+    Ok((frames, seed))
 }
 
 fn open_file(disk: &dyn Disk, name: &str, owner: u64) -> io::Result<Opened> {
@@ -188,7 +197,8 @@ fn open_file(disk: &dyn Disk, name: &str, owner: u64) -> io::Result<Opened> {
     let file = if found.is_some() { disk.open(name)? } else { disk.create(name)? };
     let bytes = found.unwrap_or_default();
     let mut rest = &bytes[..];
-    let frames = read_frames(&mut rest, owner)?;
+    let (frames, seed) = read_frames(&mut rest, owner)?;
+    let end = (bytes.len() - rest.len(), seed);
     // After a failed sync, the cache may show bytes that no later sync would write.
     for (page, offset) in
         bytes[..bytes.len() - rest.len()].chunks(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES))
@@ -199,5 +209,5 @@ fn open_file(disk: &dyn Disk, name: &str, owner: u64) -> io::Result<Opened> {
     let near = bytes.chunks_exact(SECTOR_BYTES).skip((bytes.len() - rest.len()) / SECTOR_BYTES);
     let ends_in_zeros = bytes.last() == Some(&FILLER)
         && near.take(PAGE_BYTES / SECTOR_BYTES).any(|sector| sector == [0; SECTOR_BYTES]);
-    Ok(Opened { file, bytes, frames, ends_in_zeros })
+    Ok(Opened { file, bytes, frames, end, ends_in_zeros })
 }

@@ -222,7 +222,7 @@ impl Cluster {
         (0..LOGS).all(|id| id == absent || !self.machines[id].has_forgotten).then_some(())?;
         let (replicas, best) =
             ((0..LOGS).map(vouch).collect(), Tip { position: EPOCH, ..Tip::ORIGIN });
-        self.excuse = Some(Excuse { id: ExcuseId(0), replicas, best });
+        self.excuse = Some(Excuse { id: ExcuseId(0), replicas, best, torn: Vec::new() });
         Some(())
     }
 

@@ -314,7 +314,8 @@ async fn an_excuse_names_its_replicas_and_not_its_reason() {
     let cluster = Cluster::start();
     let vouched = Some(Vouched { incarnation: Incarnation(1), life: None });
     let replicas = vec![None, vouched, None, vouched, vouched];
-    let body = Excuse { id: ExcuseId(1), replicas, best: Tip::ORIGIN }.body(Position::new(3), MARK);
+    let excuse = Excuse { id: ExcuseId(1), replicas, best: Tip::ORIGIN, torn: Vec::new() };
+    let body = excuse.body(Position::new(3), MARK);
     let body = Body::decode(&body).unwrap();
     let mut attempts = cluster.running.projection(0).attempts(Duration::from_secs(60));
     let mut txn = attempts.begin_fresh(Position::ORIGIN).await.unwrap();
