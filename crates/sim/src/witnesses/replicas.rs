@@ -84,6 +84,9 @@ impl World {
             let unsound_since = &mut self.logs[index].witness.unsound_since;
             unsound_since.take_if(|healed| self.now.since(*healed) <= RECOVERY);
         }
+        let log = &mut self.logs[index];
+        let tidy = log.witness.running.as_mut().and_then(|it| it.end_doubt(log.witness.since));
+        tidy.into_iter().for_each(|tidy| tidy(&log.machine.disk));
         let (node, from) = (Node::Log(index), self.logs[index].id);
         for (to, reply) in replies {
             let input =

@@ -26,7 +26,7 @@ CASES = {
 def flip(folder: Path, pattern: str) -> bool:
     flipped = False
     for file in folder.glob(pattern):
-        if (offset := file.read_bytes().find(b"MARK19x")) >= 0:
+        if (offset := file.read_bytes().rfind(b"MARK19x")) >= 0:
             with file.open("r+b") as out:
                 out.seek(offset)
                 out.write(b"L")
@@ -44,7 +44,9 @@ def cut_log_after_mark(folder: Path) -> None:
 
 def reboot(c: Cluster, *names: str) -> None:
     c.start(*names, DAYBOOK_MARKER_DIR=tempfile.mkdtemp(dir=c.markers))
-    wait_for("the replicas to answer", lambda: all(c.status()[it].get("last_position") for it in names))
+    wait_for(
+        "the replicas to answer", lambda: all(c.status()[it].get("last_position") for it in names)
+    )
 
 
 def excuse(c: Cluster, *more: str) -> subprocess.CompletedProcess[str]:
@@ -72,7 +74,9 @@ def case(name: str, accepts: bool) -> list[str]:
             reboot(c, "log2", "log3")
             refusal = excuse(c)
             if refusal.returncode != 1 or not re.search(r"--accept-torn \S*log2", refusal.stderr):
-                return [f"after boot {boot} with a flipped {name}: {refusal.stdout} {refusal.stderr}"]
+                return [
+                    f"after boot {boot} with a flipped {name}: {refusal.stdout} {refusal.stderr}"
+                ]
             if boot == 0:
                 c.kill("log2", "log3")
         if accepts:
@@ -80,7 +84,11 @@ def case(name: str, accepts: bool) -> list[str]:
             assert accepted.returncode == 0, accepted.stderr
             c.stop("log2")
             report = daybook("verify", "--data", c.dir / "log2").stdout
-            return [] if "accepts the loss of a torn write on log2" in report else [f"not recorded: {report}"]
+            return (
+                []
+                if "accepts the loss of a torn write on log2" in report
+                else [f"not recorded: {report}"]
+            )
         c.start("log1", "proj1")
         c.settle()
         wait_for("the doubt to end", lambda: c.status()["log2"].get("dropped_write") is False)
