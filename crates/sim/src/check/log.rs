@@ -52,7 +52,11 @@ impl CommittedLog {
 
     /// The bytes of every committed entry, in order.
     pub fn entries(&self) -> impl Iterator<Item = &[u8]> {
-        self.hashes[1..].iter().map(|hash| &self.held[hash].bytes[..])
+        self.entries_after(0)
+    }
+
+    pub fn entries_after(&self, count: usize) -> impl Iterator<Item = &[u8]> {
+        self.hashes.iter().skip(1 + count).map(|hash| &self.held[hash].bytes[..])
     }
 
     pub fn tip_at(&self, position: Position) -> Tip {

@@ -38,7 +38,7 @@ impl Excuses {
 
     /// Reads the entries that have committed since it last did.
     fn read_log(&mut self, checker: &Checker) {
-        for bytes in checker.log.entries().skip(self.entries_read) {
+        for bytes in checker.log.entries_after(self.entries_read) {
             let entry = Entry::decode(bytes).expect("a committed entry decodes");
             (self.entries_read, self.last_term) = (self.entries_read + 1, entry.header.term);
             let Some(excuse) = Excuse::in_body(&entry.body).expect("an excuse decodes") else {
@@ -59,7 +59,7 @@ impl Excuses {
         let lacks_quorum =
             term.confirmed.len() <= self.replicas / 2 && term.present.len() < self.replicas;
         term.confirmed.extend(status.confirmed.then_some(id));
-        if has_committed && (lacks_quorum || !self.given.is_empty()) {
+        if has_committed {
             self.read_log(checker);
             if lacks_quorum && status.leader == Some(id) && self.last_term == status.term {
                 assert!(

@@ -12,7 +12,7 @@ use crate::sql::step::{Name, Query, Step, When, Write};
 use crate::sql::views::CHARTS;
 
 /// A result that leaves sooner is not checked again. That is the manual's second, on a clock that drifts.
-const SHORTEST_HOLD: Duration = Duration::from_millis(950);
+const SHORTEST_HOLD: Duration = Duration::from_millis(995);
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -89,9 +89,14 @@ impl Ledger {
             }
             "40003" if transcript.is_first => {
                 // A result of the past expired while it waited for its batch, which has committed.
-                let has_lapsed = request.written.is_some()
-                    && wait.lasted >= SHORTEST_HOLD
-                    && matches!(*step, Step::Select(_, _, When::AsOf(at)) if at < self.horizon);
+                // A horizon that the batch itself has set withholds nothing.
+                let has_lapsed = request.written.is_some_and(|(own, by)| {
+                    let mut others = self.timeline.horizons.iter().filter(|it| *it.0 != own);
+                    by == attempt.number
+                        && wait.lasted >= SHORTEST_HOLD
+                        && matches!(*step, Step::Select(_, _, When::AsOf(at))
+                            if others.any(|(_, &horizon)| at < horizon))
+                });
                 has_lapsed
                     || was_cut_short
                         && (has_id || transcript.has(|step| step.writes() || step.locks()))
