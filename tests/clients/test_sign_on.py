@@ -183,7 +183,16 @@ def test_a_bad_certificate_gets_a_reason_and_an_event(company: Company, tmp_path
 
     lost, kept = authority.issue("app"), authority.issue("app")
     assert company.by_psycopg("app", **lost) == "app/"
+    earlier = (authority.folder / "root.crl").read_bytes()
+    time.sleep(1.1)  # A list's date is in whole seconds.
     authority.revoke(lost)
+    wait_until(lambda: "has been revoked" in company.by_psycopg("app", **lost))
+
+    # The newest list counts, even if it has been added after an earlier one.
+    newest = (authority.folder / "root.crl").read_bytes()
+    (authority.folder / "root.crl").write_bytes(earlier)
+    wait_until(lambda: company.by_psycopg("app", **lost) == "app/")
+    (authority.folder / "root.crl").write_bytes(earlier + newest)
     wait_until(lambda: "has been revoked" in company.by_psycopg("app", **lost))
     (authority.folder / "root.crl").write_text("half a file")
     log = next(company.folder.rglob("proj1.log"))

@@ -4,6 +4,7 @@
 //! afterwards, once the role is known. So a bad one gets a reason and leaves an event, and one that
 //! a driver sends unasked does not keep out a role that uses a password.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use rustls::client::danger::HandshakeSignatureValid;
@@ -52,10 +53,16 @@ impl Authority {
         if lists.is_some_and(<[_]>::is_empty) {
             return Err(AuthorityError::Lists);
         }
+        // The verifier goes by the first list that covers a certificate, so the newest must be that.
+        let mut lists = lists.unwrap_or_default().to_vec();
+        lists.sort_by_cached_key(|list| {
+            let (_, list) = x509_parser::parse_x509_crl(list).ok()?;
+            Some(Reverse((list.last_update().timestamp(), list.crl_number().cloned())))
+        });
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = rustls::crypto::ring::default_provider().into();
         let verifier = WebPkiClientVerifier::builder_with_provider(store.into(), provider)
-            .with_crls(lists.unwrap_or_default().to_vec())
+            .with_crls(lists)
             .enforce_revocation_expiration();
         verifier.build().map(Self).map_err(|_| AuthorityError::Lists)
     }

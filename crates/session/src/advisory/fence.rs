@@ -60,6 +60,15 @@ impl Caller {
         Ok(())
     }
 
+    /// Call before the server ends a session that has not asked for it. Its client does not know that
+    /// its locks are about to be freed, so that counts as a takeover.
+    pub fn give_up_advisory_locks(&self) {
+        let own = self.claims();
+        let Some((&id, _)) = own.iter().find(|(_, claim)| claim.held_at.is_some()) else { return };
+        self.depose(id);
+        self.advisory().claims.lock().unfenced.extend(own.values().map(|claim| claim.token));
+    }
+
     /// Ends its client's sessions, which would otherwise go on as if it had the lock.
     pub(super) fn depose(&self, id: LockId) -> SqlError {
         if self.advisory().claims.lock().deposed.contains_key(&self.key.session) {
@@ -109,6 +118,8 @@ impl Engine {
 fn taken_over(id: LockId) -> SqlError {
     let message = format!("terminating connection: advisory lock {id} has been taken over");
     SqlError::new(SqlState::ADMIN_SHUTDOWN, message)
-        .with_detail("Its projection could not renew it in time.")
+        .with_detail(
+            "Its projection could not renew it in time, or has ended the connection that held it.",
+        )
         .with_hint("Connect again, take the lock, and look at what its other holder has done.")
 }

@@ -10,7 +10,7 @@ use daybook_runtime::{sleep, timeout};
 use daybook_value::Result;
 use daybook_write::commit_error;
 
-use super::{Claims, REASON, record};
+use super::{Claims, REASON, fence, record};
 use crate::Engine;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -55,14 +55,19 @@ impl Engine {
         // was abandoned in doubt still can.
         let work = |txn: &mut Transaction| {
             for &(id, token) in &abandoned {
-                record::free(id, process, token, txn)?;
+                if record::free(id, process, token, txn)?
+                    && shared.advisory.claims.lock().unfenced.contains(&token)
+                {
+                    fence::refuse_earlier_runs(txn)?;
+                }
             }
             process.renew(txn, shared.log_time())
         };
         let terms =
             (Position::ORIGIN, Label { reason: REASON, ..Label::default() }, OWN_WAIT_LIMIT);
         shared.projection.transact(terms, work).await.map_err(commit_error)?.0?;
-        shared.advisory.claims.lock().abandoned.drain(..abandoned.len());
+        let Claims { abandoned: all, unfenced, .. } = &mut *shared.advisory.claims.lock();
+        all.drain(..abandoned.len()).for_each(|(_, token)| _ = unfenced.remove(&token));
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ mod fence;
 mod keeper;
 mod record;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -57,6 +57,9 @@ struct Claims {
     changes: u64,
     /// The sessions that have been ended for the loss of a lock, each with that lock.
     deposed: BTreeMap<u32, LockId>,
+    /// The tokens of claims whose session the server has ended. A write of the same client may be on
+    /// its way to the leader, so the entry that frees or takes such a lock must refuse that.
+    unfenced: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -137,7 +140,9 @@ impl Taking<'_> {
                 if shared.must_respect((id, &holder), txn, txn.snapshot())? {
                     return Ok(false);
                 }
-                if holder.process != *process && !planted("sql-advisory-takeover-passes-unseen") {
+                let is_takeover = holder.process != *process
+                    || shared.advisory.claims.lock().unfenced.contains(&holder.token);
+                if is_takeover && !planted("sql-advisory-takeover-passes-unseen") {
                     fence::refuse_earlier_runs(txn)?;
                 }
             }

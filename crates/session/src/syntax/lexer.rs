@@ -99,7 +99,9 @@ impl<'a> Iterator for Lexer<'a> {
                 [b'\'', ..] => (Some(Kind::String), quoted(rest, 0, false)),
                 [b'"', ..] => (Some(Kind::QuotedName), quoted(rest, 0, false)),
                 [b'e' | b'E', b'\'', ..] => (Some(Kind::FancyString), quoted(rest, 1, true)),
-                [b'$', b'0'..=b'9', ..] => (Some(Kind::Parameter), Some(run(rest, is_in_word))),
+                [b'$', b'0'..=b'9', ..] if dollar_tag(rest).is_none() => {
+                    (Some(Kind::Parameter), Some(run(rest, is_in_word)))
+                }
                 [b'$', ..] => dollar_quoted(rest),
                 [b'0'..=b'9', ..] | [b'.', b'0'..=b'9', ..] => {
                     (Some(Kind::Number), Some(number(rest)))
@@ -149,12 +151,14 @@ fn quoted(bytes: &[u8], opening: usize, has_escapes: bool) -> Option<usize> {
     }
 }
 
-fn dollar_quoted(bytes: &[u8]) -> (Option<Kind>, Option<usize>) {
+/// The tag that `bytes` start with, and what follows it. As for the parser, it may start with a digit.
+fn dollar_tag(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let closing = 1 + run(&bytes[1..], |byte| is_in_word(byte) && byte != b'$');
-    if bytes.get(closing) != Some(&b'$') {
-        return (Some(Kind::Symbol), Some(1));
-    }
-    let (tag, rest) = bytes.split_at(closing + 1);
+    (bytes.get(closing) == Some(&b'$')).then(|| bytes.split_at(closing + 1))
+}
+
+fn dollar_quoted(bytes: &[u8]) -> (Option<Kind>, Option<usize>) {
+    let Some((tag, rest)) = dollar_tag(bytes) else { return (Some(Kind::Symbol), Some(1)) };
     (Some(Kind::FancyString), memchr::memmem::find(rest, tag).map(|inside| inside + 2 * tag.len()))
 }
 

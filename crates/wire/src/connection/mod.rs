@@ -149,6 +149,9 @@ impl Connection {
             match fault {
                 Fault::Statement(error) => Box::pin(self.recover(error, input)).await,
                 Fault::Fatal(error) => {
+                    if self.attendee.dismissal().is_some() {
+                        self.session.give_up_advisory_locks();
+                    }
                     Box::pin(self.end_with(error, recorded)).await;
                     return false;
                 }

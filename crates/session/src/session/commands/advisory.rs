@@ -21,6 +21,12 @@ pub(super) fn columns(select: &AdvisoryCalls) -> Arc<[Column]> {
 }
 
 impl Session {
+    /// Call before the server sends this client away. If it holds an advisory lock, that ends its
+    /// other connections too.
+    pub fn give_up_advisory_locks(&self) {
+        self.caller().give_up_advisory_locks();
+    }
+
     pub(super) async fn advisory(
         &mut self,
         select: &AdvisoryCalls,
