@@ -8,6 +8,7 @@ use daybook_format::Position;
 use daybook_value::Result;
 
 use super::path::bound_on;
+use super::settled::rejects_all;
 use super::{Planner, Step, Wanted, cost};
 use crate::exec::{self, Halt, Row};
 use crate::expr::defer;
@@ -34,7 +35,10 @@ impl Planner<'_> {
             !(it.can_fail(&own) || it.is_volatile() || it.has_subquery())
                 && it.slots().is_subset(&own)
         };
-        if !wanted.filter.iter().all(is_safe) || !Rewrite::NewestRows.is_on() {
+        if !wanted.filter.iter().all(is_safe)
+            || rejects_all(&wanted.filter)
+            || !Rewrite::NewestRows.is_on()
+        {
             return Ok(());
         }
         let last = last_allowed(slot, &wanted.filter, &own).min(number(env.reader.position()));
@@ -50,7 +54,7 @@ impl Planner<'_> {
         let (mut missing, mut through) = (rows, None);
         for after in starts.into_iter().filter(|&after| after < last) {
             let mut filter = wanted.filter.clone();
-            filter.push(bound(Comparison::Gt, after));
+            filter.push(bound(Comparison::GtEq, after + 1));
             filter.extend(through.replace(after).map(|it| bound(Comparison::LtEq, it)));
             let step =
                 self.plan(node.clone(), Wanted { filter, ..Wanted::in_order(Slots::new()) })?;
@@ -65,7 +69,7 @@ impl Planner<'_> {
             }
             if missing == 0 {
                 Rewrite::NewestRows.note_if(true);
-                wanted.filter.push(bound(Comparison::Gt, after));
+                wanted.filter.push(bound(Comparison::GtEq, after + 1));
                 break;
             }
         }
@@ -110,6 +114,10 @@ fn last_allowed(slot: Slot, conditions: &[Expr], own: &Slots) -> i64 {
 /// How many rows the step gives, up to `most`.
 fn count(step: &Step, own: &Slots, most: i64, env: &Env) -> Result<i64> {
     let (row, mut found) = (&mut Row::new(own.last().map_or(0, |slot| slot.0 + 1)), 0);
+    // Threads share a run far more cheaply if they need not keep its rows in order.
+    if step.as_scan().is_some() {
+        return Ok(exec::count_all(step, row, env)?.min(most));
+    }
     Halt::finish(exec::project(step, &[], row, env, &mut |_| {
         found += 1;
         if found == most { Err(Halt::Enough) } else { Ok(()) }

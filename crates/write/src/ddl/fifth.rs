@@ -76,18 +76,23 @@ impl Editor<'_, '_> {
 
     /// In cluster version 7, 0.6.0 must be able to run it.
     fn check_seventh_has(&self, bound: &Bound, what: &str) -> Result<()> {
-        const LATER_FUNCTIONS: [&str; 1] = ["is_read_whole"];
-        /// In the schema `daybook`, each with its number of arguments.
-        const LATER_TABLES: [(&str, usize); 2] = [("events", 1), ("events", 2)];
-        let is_read = |&(name, args): &(&str, usize)| {
-            let table = self.run.extensions.table(Some("daybook"), name, Some(args));
+        const LATER_FUNCTIONS: [&str; 2] = ["is_read_whole", "pg_identity_of"];
+        /// Each with its schema, and its number of arguments if it takes brackets.
+        const LATER_TABLES: [(&str, &str, Option<usize>); 4] = [
+            ("events", "daybook", Some(1)),
+            ("events", "daybook", Some(2)),
+            ("destructions", "daybook", None),
+            ("pg_duties", "pg_catalog", None),
+        ];
+        let is_read = |&(name, schema, args): &(&str, &str, _)| {
+            let table = self.run.extensions.table(Some(schema), name, args);
             table.is_some_and(|it| bound.virtual_tables.iter().any(|&(id, _)| id == it.id))
         };
         let mut calls = bound.host_calls.iter().map(|call| &*call.name);
         let function = calls.find(|name| LATER_FUNCTIONS.contains(name));
         match function.or_else(|| LATER_TABLES.into_iter().find(is_read).map(|it| it.0)) {
             Some(name) if self.cluster_version()? < Some(ClusterVersion::EIGHTH) => {
-                let form = format!("{name}() in {what}, before cluster version 8,");
+                let form = format!("{name} in {what}, before cluster version 8,");
                 Err(SqlError::unsupported(form)
                     .with_hint("Finish the upgrade of every member. A query can have it already."))
             }

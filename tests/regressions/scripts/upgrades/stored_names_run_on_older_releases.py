@@ -22,6 +22,8 @@ SPELLINGS = [
     "SELECT daybook.public.t.id FROM t",
     "SELECT daybook.public.t.* FROM t",
     "SELECT public.t.id FROM public.t",
+    "SELECT column_name FROM information_schema.columns",
+    "SELECT identity_start FROM information_schema.columns",
     "SELECT daybook.pg_catalog.lower('a')",
     "SELECT 'public.t'::regclass::oid, 'int4'::regtype::text",
     "SELECT id FROM history('public.t')",
