@@ -34,7 +34,8 @@ Neither the log nor a history can be read backward by position. Three designs we
 | **Count back until enough rows pass, then add that bound** | Windows grow fourfold for the log, and are the store's own runs for a history |
 
 The last only adds a condition that the query could have had, so its answer is right whatever the bound is. It reads the newest rows twice. If too few rows pass, it reads everything up to twice.
-A tester, a model, measured four times on the first form. Its bound was `>`, for which a span keeps the run before too, so each stretch read two runs.
+A tester, a model, measured 3.5 times the CPU of a plain scan where no row passed, on 600,000 versions in twelve stretches. Two guesses were wrong.
+A bound of `>` made each stretch read the run before it too, and mending that changed nothing. Nor did counting the rows in no order. A profile shows threads being woken and spinning, so the cost is probably about 4 ms for each stretch. That is not mended.
 One actor's newest changes cost what has been written since that actor's last ones. All of an actor's changes still cost the history: an index of stamps by actor was not built.
 
 ## Changes of the catalog

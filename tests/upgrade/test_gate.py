@@ -139,8 +139,13 @@ def test_the_old_release_opens_no_folder_that_this_build_made(
         Cluster.restored(tmp_path / "restored", new, backup, cluster) as restored,
     ):
         for made in (created, restored):
+            # The old release would stop at a setting that it lacks, before it came to the folders.
+            config = made.folder / "cluster.toml"
+            lines = config.read_text().splitlines(keepends=True)
+            config.write_text("".join(it for it in lines if not it.startswith("database_name")))
             for name in ["log1", "proj1", "proj3"]:
                 assert f"cluster version {NEWEST}" in refusal(old, *made.node_arguments(name))
+            config.write_text("".join(lines))
             made.start(new, *NODES[:-1])
             until(lambda: made.admits("proj1"))  # noqa: B023
         assert created.version() == NEWEST

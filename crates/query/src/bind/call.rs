@@ -201,6 +201,7 @@ impl Binder<'_> {
             }
             self.note_lookup(name, &args)?;
             self.refuse_earlier_call(name)?;
+            self.check_seventh_has(name == "pg_identity_of" && !self.is_in_host_view(), name)?;
             self.is_volatile |= function.volatile;
             if self.open_policies.is_empty() {
                 let about = args.first().and_then(|it| it.expr.as_const()?.as_str());

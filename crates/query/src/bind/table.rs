@@ -100,14 +100,16 @@ impl Binder<'_> {
         self.catalog.relation_by_id(self.views.last()?.id?)?.as_view()
     }
 
+    /// Whether the query that is being bound is that of a system view.
+    pub(super) fn is_in_host_view(&self) -> bool {
+        self.views.last().is_some_and(|view| view.id.is_none() && view.catalog.is_none())
+    }
+
     /// Finds a table or view, and notes that it is read.
     fn relation(&mut self, schema: Option<&str>, name: &str) -> Option<Relation> {
-        let in_host_view =
-            self.views.last().is_some_and(|view| view.id.is_none() && view.catalog.is_none());
-
         let relation = match (schema, name) {
             (Some("daybook"), "holds") => spaces::holds().clone().into(),
-            (None, _) if in_host_view => return None,
+            (None, _) if self.is_in_host_view() => return None,
             _ => self.catalog().resolve(self.path(), schema, name)?.clone(),
         };
         let used =

@@ -356,9 +356,3 @@ pub(crate) fn project(
         None => open(step, row, env)?.values(outputs, row, env, consume),
     }
 }
-
-/// How many rows a step gives. It reads them all, in no order.
-pub(crate) fn count_all(step: &Step, row: &mut Row, env: &Env) -> Result<i64> {
-    let add = |count: &mut i64, _, row: &Row| row.require_sure().map(|()| *count += 1);
-    Ok(open(step, row, env)?.fold(row, env, || 0, add)?.into_iter().sum())
-}

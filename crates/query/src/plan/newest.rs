@@ -114,10 +114,6 @@ fn last_allowed(slot: Slot, conditions: &[Expr], own: &Slots) -> i64 {
 /// How many rows the step gives, up to `most`.
 fn count(step: &Step, own: &Slots, most: i64, env: &Env) -> Result<i64> {
     let (row, mut found) = (&mut Row::new(own.last().map_or(0, |slot| slot.0 + 1)), 0);
-    // Threads share a run far more cheaply if they need not keep its rows in order.
-    if step.as_scan().is_some() {
-        return Ok(exec::count_all(step, row, env)?.min(most));
-    }
     Halt::finish(exec::project(step, &[], row, env, &mut |_| {
         found += 1;
         if found == most { Err(Halt::Enough) } else { Ok(()) }

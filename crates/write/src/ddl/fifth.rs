@@ -76,7 +76,7 @@ impl Editor<'_, '_> {
 
     /// In cluster version 7, 0.6.0 must be able to run it.
     fn check_seventh_has(&self, bound: &Bound, what: &str) -> Result<()> {
-        const LATER_FUNCTIONS: [&str; 2] = ["is_read_whole", "pg_identity_of"];
+        const LATER_FUNCTIONS: [&str; 1] = ["is_read_whole"];
         /// Each with its schema, and its number of arguments if it takes brackets.
         const LATER_TABLES: [(&str, &str, Option<usize>); 4] = [
             ("events", "daybook", Some(1)),
