@@ -151,3 +151,60 @@ It also read the changes that come with [`daybook excuse`](excuse.md). [A second
 | The models of the log and of the witnesses | As strict: no property or old budget changed. The log's model follows the code's new rule for an unconfirmed replica's answer, and the wrong form of that rule must be found |
 | `witnessed_seeds_log_every_answered_read_once`, and the pinned seeds | As strict. Two new paths are left to the test of excuses, which requires each over five times. Ten seeds are added |
 | The simulator's rule on excuses | New, and it judges every run: no term commits without a quorum or a recorded excuse |
+
+## A second reading of changed checks
+
+A tester, a model, that wrote none of them read these changes at `79847a9c`, against the manual and the promises. It built nothing, so it ran neither the simulator nor the Rust tests.
+
+| Change | Was the old check wrong? | Is the new one as strict as the promise? | Verdict |
+|---|---|---|---|
+| Entry times | Yes | As strict as the manual | Keep |
+| A repeat's expired lookups | **No, by P14** | As strict as the new sentence in the manual, but not as P14 | Keep only with a known issue |
+| `40003` for an expired `AS OF` result | Yes | Slightly looser than the manual | Narrow it in three ways |
+| Pinned seeds | Not a check | Yes | Keep |
+| The check of excuses, moved | No | Slightly looser than before | Restore one assertion |
+| `cuts.rs` | Yes | Yes, but one path is no longer run | Keep, and restore that path |
+| `old_reads.rs` | Yes | Yes | Keep |
+
+### Entry times (`check/clocks.rs`)
+The manual allows 100 ms, or the best round trip to a clock if that is longer. P35 already notes that allowance. A reading that waited in a clog had such a round trip, and the old check counted only slow links.
+The new allowance is the lesser of the simulator's measure and the leader's own figure. It covers only the leader's links, and lasts the manual's 5 s. So the system cannot raise its own limit beyond a delay that really happened.
+A narrower form would need the simulator to time each ping, and would gain little.
+
+### A repeat's expired lookups (`check/sql/{timeline,transcript}.rs`)
+P14 withholds only rows that the role "may no longer read", and P182 adds a change of policy. P16 keeps ids wherever the horizon is. In the new case nothing has changed but the horizon.
+So the old check found a real gap between the promise and the system, and the manual was then changed to fit the system. It is not among the agreed costs.
+
+The gap is not new. On real processes of 0.6.0, a role inserted with `RETURNING` under a policy with a lookup. Its repeat got the row. After `advance_horizon`, the same repeat got `40003`, "this role may no longer read its result", though neither the policy nor its table had changed.
+Refusing is the safe side, since a cleanup may have dropped a delete. Nothing is written twice, and the position is still given.
+
+Keep the allowance, but list the case under P14 and in the known issues, and let the error say that the first try has expired. The real fix is to store a digest of the rows that were looked up, and then to delete the allowance.
+The check's form is nearly the narrowest. It needs a clerk's repeat, a policy with lookups, and a horizon past the request's start. It could use the commit point at which the first try's `SELECT` was sent, in place of that start.
+A repeat's `40003` was already allowed after any such expiry, for every role and query. The change newly allows only `42501`, and the `22023` that can follow it.
+
+### `40003` for an expired result (`check/sql/refusals.rs`)
+P29 forbids the result, and P7 forbids any error but `40003` once the write has committed. `docs/roles.md` says so, and the old check was wrong. P8's list of causes should gain this one.
+The narrowest right form differs in three ways.
+
+1. The manual says that a result is never withheld for a change that its own batch makes. The check uses `self.horizon`, which includes the batch's own `advance_horizon`. It should leave out a horizon that the request's own entry set.
+2. The simulator's clocks drift by at most 0.5%, so the shortest hold is 995 ms, and not 950.
+3. `request.written.is_some()` should also require that this try wrote it.
+
+In one way it is too strict. The system goes by the oldest position that the result shows, so an `AS OF` history with an earlier start can rightly get `40003`. Use `oldest_named(step)` for `AS OF` steps, in place of `at`.
+
+### Pinned seeds (`tests/sim.rs`)
+Seeds were only added, as the comment there prescribes. `MOST_LEFT_OUT` is still 2, and no failing seed was dropped from the pinned ones.
+
+### The check of excuses (`excuses/check.rs`)
+The rule that a commit without a quorum needs an excuse in its term is the same as before.
+But the log is now read only once an excuse has been given or a quorum is lacking. So in a seed with no excuse, an entry that "records an excuse that nobody gave" passes unseen, where the earlier form failed.
+Read the log at every commit, or once more at the end of each run. Plant `excuse-not-recorded` again, since it has not been tried on this form.
+
+### `cuts.rs` and `old_reads.rs`
+Both tests assumed that the log stands still, which nothing promises: a batch of read records may commit at any moment. `verify --log` needs a copy that reaches as far as what it checks, so its refusal was right.
+The new order is the projection, then the backup, then the archives. `signal` waits for the process to end, and `archived_position` covers every archive, so the order holds without relying on time. No assertion, limit or workload was removed.
+
+`cuts.rs` now gives both restores `--position`. So no restore there takes a cut archive from its snapshot to its own end, which is what an operator would run.
+The backup needs no position, since it ends at `saved`. For `two`, the narrowest form is to restore without one and verify against `two` itself, beside the present restore that is verified against `three`.
+
+Afterwards the three narrowings of `40003` were made, and the check of excuses reads the log at every commit again. The path that `cuts.rs` lost has not been put back.
