@@ -127,3 +127,57 @@ Two comparisons differed for reasons that are not bugs. A restored cluster's che
 
 ### Not tried
 Buckets, power loss, full disks, wrong clocks, network partitions, removed members, and more than 100,000 rows. Marks were sought by plain search of nodes' files and of restored archives, which can miss compressed data.
+
+## A test of four fixes and two changes for speed
+
+A tester, a model, who wrote none of the code, tried a debug build of main at about `83457e35`, on small clusters of real processes. It also read the changes to existing tests since `f52c32dd`.
+
+**No write or record of a read was lost, and no answer was wrong.** There are five small leads, and some tests are looser than they were.
+
+### What held
+
+| Subject | What was tried | Result |
+|---|---|---|
+| W248, the log | Nine cases on three replicas. They included a flipped bit in a frame's salt, a wiped start of a header, a file cut short, damage after a clean stop, a restart before the reboot, and `--accept-torn` with the wrong name | `excuse` refused eight. It went on after a flip of the file's first byte. All nine ended with all 20 rows |
+| W248, the ring | A flipped bit in the last record, eight times | It refused each time |
+| W248, needless refusals | Every node was killed under load six times, and `excuse` ran without `--accept-torn` | It went on each time, and the table never had fewer rows than were acknowledged |
+| W248 and 0.6.0 | 0.6.0 opened a folder at version 7 in which the new build had written `torn` | It verified the folder, started and had all 20 rows. The upgrade afterwards worked. So it did with `torn-ring`, but that empty file had to be made by hand |
+| W249 | Six other connections wrote while the holder's projection was stopped (seven times), killed or paused. In three stops the log was paused, so that writes were on their way. In one the holder was in a transaction, and in one it waited for a second lock | No write came after the rival had the lock |
+| S97 | Four sets of lists, each in both orders, once with CRLF: a later date, numbers 255 and 256 in one second, an expired old list, and three lists | The revoked certificate was refused, and the good one logged in |
+| S98 | 47 forms of quotes, comments and spaces | No constant of a statement that ran was shown |
+| Spare witnesses | Eight rounds with 24 strict readers and five log replicas. Two replicas were paused, killed with the leader among them, paused in turn, or wiped. Each round ended by killing the projection and deleting its folder | All 56,082 answers were right, and each had its record on the other projection |
+| Larger flushes | Two bursts, of 9.5 and 11.1 million rows, in transactions of 10,000. A projection was killed six times and paused once. In the second burst, its status showed that flushes were put off, and 117 to 234 entries were unsaved just before each kill | Both projections had the right count and sum. None of 344 scans of a small table missed an acknowledged row |
+
+### Leads
+
+1. **`idle_in_transaction_session_timeout` frees a holder's advisory lock without the fence.** The client's other connections committed 5,266 rows after a rival had the lock. The manual promises no fence here, but it does not name this exception.
+2. **Revocation lists are ordered by date before number.** List 1 hid list 2 when list 2 had the earlier date, and the revoked certificate logged in. That needs an authority whose clock went back, or that backdates some lists.
+3. **`status` can miss a ring's dropped write.** The witness opens only when a projection or `excuse` asks for it. With no projection running, `dropped_write` was false in eight of eight cases, and `excuse` then refused. The refusal is the safe side.
+4. **`pg_monitor` sees parts of some statements that fail.** A no-break space before `5551234` or `$$Jane Roe$$` makes it a name, which is shown. `x'a\'Jane'` shows `Jane` too.
+5. **`WITH_LINKS` now has a higher limit for returning (0.9) than for leaving (0.8).** Writers could move to and fro if sharing a thread saves less than expected. The test of a steady load cannot reach that band. This was read, and not seen.
+
+### Changes to existing tests
+
+| Test | As strict as before? |
+|---|---|
+| `cli/tests/cluster/excuses.rs` | **Slightly looser.** Every excuse that succeeds now has `--accept-torn`, so a needless refusal for a torn write would pass. The checks for lost writes and records, and of each refusal, are unchanged. The change is justified, since a kill can tear a write |
+| The simulator's operator | Yes. It gives the excuses that it gave before. It accepts every torn write and still knows which disks are damaged, so the simulator could not find W248 again |
+| `check/sql/refusals.rs` | The last commit is stricter: it needs the same attempt, 995 ms in place of 950, and a horizon that another entry set. The allowance for `40003` itself is new since `f52c32dd` |
+| `excuses/check.rs` | Stricter. It now reads every committed entry, also in runs without an excuse |
+| `upgrade/test_gate.py` | Yes. The assertion is the same, and 0.6.0 now gets as far as the folders |
+| `query/rewrites.rs` | Yes, in its assertions. Fifteen forms share the 600 seeds that twelve had. `NewestRows` is exempt, and `newest.rs` requires it over 150 times |
+| `client_threads/line.rs` | **Two bounds are looser,** since a turn grew from 6 writers to 24. A reader may run at place 48 in place of 12, and the margin for overdue writers is 8 turns in place of 33. The test of how turns are counted is stricter |
+| `client_threads/need.rs` | Yes. The loads follow the new limits, and the comparisons are still exact. See lead 5 |
+| Nine scenarios at `version=7` | Their expected output is unchanged. **They cover less:** none of these nine rebuilds now runs at the version that new clusters have |
+| `projection/tests/recovery.rs`, `caching/planted.rs` | Yes |
+| `sim/tests/sim.rs`, `sim/build.rs` | Yes, for all that they required before. Two new paths of repair and three new planted bugs are left to the store's tests |
+| The simulator's later flushes | Yes. They are off only at tiny sizes, which most seeds use. `third-failure` has the default sizes, so `burst_intervals` is 6 there, and seeds 1 to 3 pass and reach their cleanup. No simulated tail borrows memory |
+| The allowance for `XX001` in `tests/faults` and `tests/outside` | **Looser in effect.** The code is unchanged, but the allowance ends only at a rebuild. After a repair of one file it lasts for the rest of the run, so a false `XX001` on that projection would pass. It should end at a repair too |
+
+### Not tried
+
+- A real power cut, a full disk while a torn write is noted, and damage with five replicas.
+- A holder that is dismissed for an expired token. One try at dismissing a holder by pausing the log for 13 seconds did not end its connection, so that case is untested too.
+- Bursts of small transactions, historical queries during a burst, and whether the tail borrowed memory.
+- Witnesses at distant sites, and release builds.
+- The changed tests were read, and only `third-failure` was run.

@@ -6,6 +6,7 @@
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
+| S99 | Nothing. Hiding the whole text of a statement that did not parse would end it |
 | H43 | Designs were weighed, and none was built |
 | R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Two mends of the checks were written, and lost with their branch. The simulator still misses a planted W233: see [the ambush](../../experiments/stored-error-ambush/README.md). Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
 | R143 | Nothing. It is in 0.6.0 too. Storing a digest of the rows that were looked up would end it, and the simulator's allowance for it |
