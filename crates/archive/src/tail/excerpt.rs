@@ -29,12 +29,17 @@ pub async fn read_block(
     position: Position,
 ) -> Result<Option<Excerpt>, ArchiveError> {
     let start = objects.get_range(name, 0..START_BYTES).await?;
-    let index = start.and_then(|it| peek::<(Header, Vec<Section>, Lock)>(&it, Kind::Part));
+    let index = start.as_ref().and_then(|it| peek::<(Header, Vec<Section>, Lock)>(it, Kind::Part));
     let Some(((header, sections, lock), body)) = index else { return Ok(None) };
     let Some((number, before)) = find(header.before, &sections, position) else { return Ok(None) };
     let Section { after, bytes, .. } = sections[number];
     let offset = sections[..number].iter().fold(body as u64, |sum, it| sum + u64::from(it.bytes));
-    let stored = objects.get_range(name, offset..offset + u64::from(bytes)).await?;
+    // A quiet cluster's parts are so short that the first request has brought the block too.
+    let end = offset + u64::from(bytes);
+    let stored = match start.as_ref().and_then(|it| it.get(offset as usize..end as usize)) {
+        Some(block) => Some(block.to_vec().into()),
+        None => objects.get_range(name, offset..end).await?,
+    };
     let entries = stored
         .and_then(|it| keys.unlock(&lock)?.decrypt(number, &header.digest(&sections).0, &it))
         .and_then(|packed| decompress(&mut Default::default(), &packed, &mut { MAX_BLOCK_BYTES }))
