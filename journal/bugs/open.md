@@ -30,6 +30,6 @@ With no script that fails:
 - In the ageing run, a projection's memory rose from 390 to about 1,000 MB beside a store of 13 MB. The cause was not found.
 - The simulator's runs did not catch the planted form of S96, or `sql-error-displaces-savepoint`, in seven or eight minutes each on a busy machine. It runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup.
 - The fault tests allow `XX001` from a damaged projection until it is rebuilt. After a repair of one file, that allowance lasts for the rest of the run.
-- `mending_stalls_both_archives` has failed twice on 0.7.0-dev, each time on an overloaded machine. A traced run that passed took about 25 s of the 55 allowed. Both archives had found their loss within 2 s, which is why they report position 0, and both menders were waiting for a checkpoint of an old size. That needs a tile from below the floor, which here is 256 parts of one entry each. Where the time goes within that was not measured.
+- `mending_stalls_both_archives` can fail on a busy machine. [It waits for about a thousand requests in a row](../mending-short-parts.md).
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
