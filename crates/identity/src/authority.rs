@@ -5,6 +5,7 @@
 //! a driver sends unasked does not keep out a role that uses a password.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustls::client::danger::HandshakeSignatureValid;
@@ -30,7 +31,13 @@ pub enum AuthorityError {
 
 /// Those who issue client certificates.
 #[derive(Debug)]
-pub struct Authority(Arc<dyn ClientCertVerifier>);
+pub struct Authority {
+    /// It reads only the first list that covers a certificate, which is the one of the latest date.
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// One for each later list of the same issuer. Neither dates nor numbers say surely which list
+    /// is the newest, so a certificate must stand in all of them.
+    other_lists: Vec<Arc<dyn ClientCertVerifier>>,
+}
 
 impl Authority {
     /// With `lists`, each authority above a certificate must have a current one among them.
@@ -53,30 +60,39 @@ impl Authority {
         if lists.is_some_and(<[_]>::is_empty) {
             return Err(AuthorityError::Lists);
         }
-        // The verifier goes by the first list that covers a certificate, so the newest must be that.
-        let mut lists = lists.unwrap_or_default().to_vec();
-        lists.sort_by_cached_key(|list| {
-            let (_, list) = x509_parser::parse_x509_crl(list).ok()?;
-            Some(Reverse((list.last_update().timestamp(), list.crl_number().cloned())))
-        });
+        let mut dated = Vec::new();
+        for list in lists.unwrap_or_default() {
+            let (_, it) = x509_parser::parse_x509_crl(list).map_err(|_| AuthorityError::Lists)?;
+            let age = Reverse((it.last_update().timestamp(), it.crl_number().cloned()));
+            dated.push((age, it.issuer().as_raw().to_vec(), list.clone()));
+        }
+        dated.sort_by(|a, b| a.0.cmp(&b.0));
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let provider = rustls::crypto::ring::default_provider().into();
-        let verifier = WebPkiClientVerifier::builder_with_provider(store.into(), provider)
-            .with_crls(lists)
-            .enforce_revocation_expiration();
-        verifier.build().map(Self).map_err(|_| AuthorityError::Lists)
+        let builder = WebPkiClientVerifier::builder_with_provider(store.into(), provider);
+        let mut issuers = BTreeSet::new();
+        let others = dated.iter().filter(|(_, issuer, _)| !issuers.insert(issuer));
+        let other_lists = others.map(|(_, _, list)| {
+            builder.clone().with_crls([list.clone()]).allow_unknown_revocation_status().build()
+        });
+        let other_lists =
+            other_lists.collect::<Result<_, _>>().map_err(|_| AuthorityError::Lists)?;
+        let builder = builder.with_crls(dated.into_iter().map(|(_, _, list)| list));
+        let verifier = builder.enforce_revocation_expiration().build();
+        Ok(Self { verifier: verifier.map_err(|_| AuthorityError::Lists)?, other_lists })
     }
 
     /// For the server's TLS. It lets any certificate through, so [`Authority::judge`] must follow.
     pub fn for_handshakes(&self) -> Arc<dyn ClientCertVerifier> {
-        Arc::new(KeyCheck(self.0.clone()))
+        Arc::new(KeyCheck(self.verifier.clone()))
     }
 
     /// `chain` is what a client showed in such a handshake, starting with its own certificate.
     pub fn judge(&self, chain: &[CertificateDer<'_>], role: &str) -> Result<(), Refusal> {
         use CertificateError::*;
         let (own, above) = chain.split_first().ok_or(Refusal::NoCertificate)?;
-        self.0.verify_client_cert(own, above, UnixTime::now()).map_err(|error| match error {
+        let now = UnixTime::now();
+        self.verifier.verify_client_cert(own, above, now).map_err(|error| match error {
             Error::InvalidCertificate(
                 Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. },
             ) => Refusal::CertificateDates,
@@ -88,6 +104,10 @@ impl Authority {
             ) => Refusal::NoRevocationList,
             _ => Refusal::OtherAuthority,
         })?;
+        let mut verdicts = self.other_lists.iter().map(|it| it.verify_client_cert(own, above, now));
+        if verdicts.any(|it| matches!(it, Err(Error::InvalidCertificate(Revoked)))) {
+            return Err(Refusal::Revoked);
+        }
         let (_, parsed) =
             x509_parser::parse_x509_certificate(own).map_err(|_| Refusal::OtherName)?;
         let names = parsed.subject().iter_common_name().map(|name| name.as_str().ok());

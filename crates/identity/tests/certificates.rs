@@ -1,5 +1,6 @@
 //! Which client certificates an authority accepts.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use daybook_identity::{Authority, AuthorityError, Refusal};
@@ -32,7 +33,16 @@ fn issue(by: &Issuer, change: impl FnOnce(&mut CertificateParams)) -> [Certifica
 }
 
 fn list(by: &Issuer, serial: u64, until_year: i32) -> CertificateRevocationListDer<'static> {
-    let this_update = date_time_ymd(2000, 1, 1);
+    numbered_list(by, serial, 2000..until_year, 1)
+}
+
+fn numbered_list(
+    by: &Issuer,
+    serial: u64,
+    years: Range<i32>,
+    number: u64,
+) -> CertificateRevocationListDer<'static> {
+    let this_update = date_time_ymd(years.start, 1, 1);
     let revoked = RevokedCertParams {
         serial_number: serial.into(),
         revocation_time: this_update,
@@ -41,8 +51,8 @@ fn list(by: &Issuer, serial: u64, until_year: i32) -> CertificateRevocationListD
     };
     let params = CertificateRevocationListParams {
         this_update,
-        next_update: date_time_ymd(until_year, 1, 1),
-        crl_number: 1.into(),
+        next_update: date_time_ymd(years.end, 1, 1),
+        crl_number: number.into(),
         issuing_distribution_point: None,
         revoked_certs: vec![revoked],
         key_identifier_method: KeyIdMethod::Sha256,
@@ -86,6 +96,27 @@ fn with_revocation_lists_it_must_be_known_to_stand() {
         (list(&issuer("another"), 8, 2999), Err(Refusal::NoRevocationList)),
     ] {
         assert_eq!(trusting(&company, Some(&[list])).judge(&chain, "app"), verdict);
+    }
+}
+
+#[test]
+fn no_list_hides_another_whatever_their_dates_and_numbers() {
+    let company = issuer("company");
+    let [revoked, good] =
+        [7, 9].map(|serial| issue(&company, |it| it.serial_number = Some(serial.into())));
+    let silent = numbered_list(&company, 8, 2005..2999, 2);
+    for years in [2000..2001, 2000..2999, 2005..2999, 2010..2999] {
+        for (number, place) in [1, 2, 3].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let mut lists = vec![silent.clone(), list(&issuer("another"), 9, 2999)];
+            lists.insert(place, numbered_list(&company, 7, years.clone(), number));
+            let authority = trusting(&company, Some(&lists));
+            assert_eq!(
+                authority.judge(&revoked, "app"),
+                Err(Refusal::Revoked),
+                "{years:?} {number}"
+            );
+            assert_eq!(authority.judge(&good, "app"), Ok(()), "{years:?} {number}");
+        }
     }
 }
 
