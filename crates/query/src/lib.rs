@@ -55,8 +55,8 @@ pub use history::{Cut, HistoryUses};
 pub use host::{Bounds, Extensions, Host, HostFunction, NoExtensions, VirtualTable};
 pub use limits::Limits;
 pub use parse::{
-    Carried, ConflictTarget, Parsed, ReadClause, ReadPoint, Tuning, identifier, parse, parse_expr,
-    parse_query, parse_tokens, tokenize,
+    Carried, ConflictTarget, Parsed, ReadClause, ReadPoint, Tuning, identifier, opening_keywords,
+    parse, parse_expr, parse_query, parse_tokens, tokenize, without_constants,
 };
 pub use policy::{Guards, Occasion, RowTest, Viewer, policies_changed};
 pub use rewrites::Rewrite;

@@ -1,5 +1,6 @@
 //! Parsed statements and their plans, shared by every session.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use daybook_catalog::{Catalog, SearchPath};
@@ -51,6 +52,8 @@ pub struct Source {
     declared: Vec<Option<Type>>,
     /// Whether its client gave any of those types.
     pub has_given_types: bool,
+    /// It has been bound, so each of its names stands for something.
+    has_known_names: AtomicBool,
     limits: Limits,
     derived: Arc<Derived>,
     keeper: Arc<Keeper>,
@@ -232,6 +235,7 @@ impl Source {
             is_shared,
             declared,
             has_given_types,
+            has_known_names: AtomicBool::new(false),
             limits: *limits,
             derived: Arc::default(),
             keeper: Arc::clone(keeper),
@@ -240,6 +244,13 @@ impl Source {
         };
         keeper.keep_tree(&source.derived, Arc::new(statement), tree_bytes);
         Ok(source)
+    }
+
+    /// About the first `max_bytes` of its text, for a role that may see none of its data.
+    pub(crate) fn without_constants(&self, max_bytes: usize) -> String {
+        let is_known = self.has_known_names.load(Ordering::Relaxed);
+        let whole = is_known.then(|| daybook_query::without_constants(&self.sql, max_bytes));
+        whole.flatten().unwrap_or_else(|| daybook_query::opening_keywords(&self.sql) + " ...")
     }
 
     /// Without its tree and its plans.
@@ -410,9 +421,11 @@ impl Source {
         }
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
         // A change of schema is bound only as it runs.
+        let is_bound_later = self.is_write && !self.is_shared;
+        self.has_known_names.store(!is_bound_later, Ordering::Relaxed);
         let uses_names = bound.uses_names
             || bound.uses_type_names
-            || self.is_write && !self.is_shared
+            || is_bound_later
             || shown.chain(&parameters).any(|ty| ty.is_object_name());
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());

@@ -8,6 +8,7 @@ mod as_of;
 mod carried;
 mod conflict;
 mod dumped;
+mod masked;
 mod nested;
 mod read_clause;
 mod respell;
@@ -24,6 +25,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub use carried::Carried;
 pub use conflict::ConflictTarget;
+pub use masked::{opening_keywords, without_constants};
 pub use read_clause::{ReadClause, ReadPoint};
 pub use tuning::Tuning;
 

@@ -110,10 +110,10 @@ fn row(host: &SessionHost<'_>, caller: &Caller) -> [Value; 21] {
         Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
     };
     let query = match activity.statement.as_ref().map(|(statement, _)| &statement.0.action) {
-        Some(Action::Planned(source)) => match syntax::without_secrets(&source.sql, usize::MAX) {
-            sql if governs(host, caller) => sql,
-            sql => syntax::without_constants(&sql, MAX_QUERY_BYTES).into(),
-        },
+        Some(Action::Planned(source)) if governs(host, caller) => {
+            syntax::without_secrets(&source.sql, usize::MAX)
+        }
+        Some(Action::Planned(source)) => source.without_constants(MAX_QUERY_BYTES).into(),
         _ => "".into(),
     };
     let application = activity.settings.as_ref().and_then(|it| it.get("application_name").ok());

@@ -75,25 +75,6 @@ pub fn without_secrets(sql: &str, max_bytes: usize) -> Cow<'_, str> {
     kept.into()
 }
 
-/// About the first `max_bytes` of a text, with `?` for each constant, and with no comments.
-pub fn without_constants(sql: &str, max_bytes: usize) -> String {
-    use lexer::Kind::{Parameter, QuotedName, Symbol, Word};
-    let (mut kept, mut end) = (String::new(), 0);
-    for token in lexer::Lexer::new(sql) {
-        if kept.len() >= max_bytes {
-            break;
-        }
-        if token.start > end && end > 0 {
-            kept.push(' ');
-        }
-        end = token.end();
-        let is_truth = token.is("true") || token.is("false");
-        let is_kept = matches!(token.kind, Word | QuotedName | Parameter | Symbol) && !is_truth;
-        kept.push_str(if is_kept { token.text } else { "?" });
-    }
-    kept
-}
-
 /// The highest `$n` in a statement.
 pub fn count_parameters(sql: &str) -> usize {
     let parameters = lexer::Lexer::new(sql).filter(|token| token.kind == lexer::Kind::Parameter);

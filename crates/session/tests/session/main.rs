@@ -22,6 +22,7 @@ mod lock_promises;
 mod locks;
 mod long_work;
 mod mending;
+mod monitored;
 mod old_reads;
 mod parts_as_whole;
 mod past;

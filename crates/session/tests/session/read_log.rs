@@ -154,6 +154,9 @@ async fn no_password_reaches_the_log_wherever_its_quotes_fall() {
         "INSERT INTO rx VALUES ('O'Brien'); CRATE ROLE bob PASWORD 'hunter2'; SELECT 'O'Hara'"
             .into(),
         "CREATE ROLE bob PASWORD \"hunter2\"".into(),
+        "CREATE ROLE bob PASSWORD\u{a0}$$hunter2$$".into(),
+        "CREATE ROLE bob\u{a0}PASSWORD\u{a0}‘hunter2’".into(),
+        "ALTER\u{a0}ROLE\u{a0}bob\u{a0}PASSWORD\u{a0}$$hunter2$$".into(),
         "SELECT format('%s ROLE bob PASSWORD %s', 'ALTER', quote_literal('hunter2'))".into(),
         "SELECT format('%1$s ROLE bob PASSWORD %2$L', 'ALTER', 'hunter2')".into(),
         "SELECT 'ALTER' || ' ROLE bob PASSWORD''hunter2'''".into(),
