@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from chain import Chain
 from findings import Findings
@@ -193,8 +193,23 @@ class History:
         """Whether its projection had a file damaged, and has not been seen to mend it since."""
         samples = [s for s in self.samples[operation.address] if s.ended < operation.began]
         names = {sample.name for sample in samples}
-        mended = max((sample.began for sample in samples if sample.refilling), default=0)
-        return any(
-            mark.kind == DAMAGE and names & set(mark.nodes) and mended < mark.time < operation.ended
+        refilled = max((sample.began for sample in samples if sample.refilling), default=0)
+        repairs = [
+            (sample.ended, sample.repaired - before.repaired)
+            for before, sample in pairwise(samples)
+            if sample.repaired > before.repaired and sample.ended > refilled
+        ]
+        marks = [
+            (mark.time, mark.kind)
             for mark in self.marks
-        )
+            if names & set(mark.nodes) and refilled < mark.time < operation.ended
+        ]
+        files = 0
+        for _, what in sorted([*repairs, *marks], key=lambda pair: pair[0]):
+            if isinstance(what, int):
+                files = max(0, files - what)
+            elif what == DAMAGE:
+                files += 1
+            elif what not in SPARING_DISKS:
+                files *= 2  # A copy of the folder may be taken now, and put back after the repair.
+        return files > 0

@@ -89,6 +89,8 @@ class Sample:
     replayed: int | None = None
     term: int | None = None
     pid: int | None = None
+    #: How many files the projection had been seen to repair, over all of its processes.
+    repaired: int = 0
 
     @property
     def refilling(self) -> bool:

@@ -21,6 +21,7 @@ import workload
 from administration import administrators
 from cashiers import cashiers
 from client import Connection, Failure, cells
+from metrics import metric
 from ordering import orderers
 from probes import probes
 from psycopg.conninfo import conninfo_to_dict
@@ -41,6 +42,7 @@ from statements import (
 from stocktaking import stocktakers
 
 SAMPLE_SECONDS = 0.05
+REPAIRS_SECONDS = 0.25
 #: TCP would send a lost SYN again only after a second, and nothing would be seen meanwhile.
 CONNECT_SECONDS, CONNECT_TRIES = 0.2, 5
 LOG_PAGE = 5_000
@@ -75,7 +77,20 @@ def health(address: str) -> dict[str, Any]:
     return _timed_health(address)[1]
 
 
+def _count_repairs(address: str, by_process: dict[int, int], stop: threading.Event) -> None:
+    """Each process counts from 0, so a figure is kept only if it is known whose it is."""
+    while not stop.wait(REPAIRS_SECONDS) and (page := health(address)).get("role") != "log":
+        count = metric(address, "store_repaired_files_total") if page else 0
+        if (
+            count > by_process.get(page.get("pid", 0), 0)
+            and health(address).get("pid") == page["pid"]
+        ):
+            by_process[page["pid"]] = count
+
+
 def watch(address: str, out: Writer, stop: threading.Event) -> None:
+    repairs: dict[int, int] = {}
+    threading.Thread(target=_count_repairs, args=(address, repairs, stop), daemon=True).start()
     while not stop.wait(SAMPLE_SECONDS):
         began, page = _timed_health(address)
         # A projection that has lost the log still answers its sessions, so it earns no excuse.
@@ -98,6 +113,7 @@ def watch(address: str, out: Writer, stop: threading.Event) -> None:
                 replayed=page.get("replayed_position"),
                 term=page.get("term"),
                 pid=page.get("pid"),
+                repaired=sum(repairs.copy().values()),
             )
         )
 

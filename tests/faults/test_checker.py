@@ -21,6 +21,7 @@ from record import (
     OK,
     POWER_LOSS,
     STALL,
+    STORM,
     WRONG_CLOCK,
     Login,
     LogRow,
@@ -32,6 +33,7 @@ from record import (
     Step,
     load,
 )
+from safety import refusals
 from statements import AUDITOR, FIRST_PASSWORD, GAP, INSPECTOR, LOOKOUT, TILLS
 from timing import entry_times, stale_after
 
@@ -383,6 +385,38 @@ def internal_error(record: Record) -> None:
 def damage_reported_on_a_sound_disk(record: Record) -> None:
     record.marks = [replace(mark, kind="wipe") if mark.nodes else mark for mark in record.marks]
     refuse(find(record, "balance"), "XX001")
+
+
+@pytest.mark.parametrize(
+    ("story", "is_wrong"),
+    [
+        (f"{DAMAGE} ask", False),
+        (f"{DAMAGE} ask repair", False),
+        (f"{DAMAGE} repair ask", True),
+        (f"{DAMAGE} refill ask", True),
+        (f"{DAMAGE} {DAMAGE} repair ask", False),
+        (f"{DAMAGE} {DAMAGE} repair repair ask", True),
+        (f"{DAMAGE} repair {DAMAGE} ask", False),
+        (f"{DAMAGE} {STORM} repair ask", False),
+        (f"{DAMAGE} {STORM} repair repair ask", True),
+        (f"{DAMAGE} repair {STORM} ask", True),
+        (f"{DAMAGE} {STALL} repair ask", True),
+    ],
+)
+def test_damage_may_be_reported_until_each_file_is_mended(story: str, is_wrong: bool) -> None:
+    record, repaired = Record([], [], [], [], [], []), 0
+    for moment, what in enumerate(["start", *story.split()], 1):
+        repaired += what == "repair"
+        sample = Sample("a", moment, moment, "serving", "proj1", copying=what == "refill")
+        record.samples.append(replace(sample, repaired=repaired))
+        if what == "ask":
+            read = Operation([Step("balance")], address="a", outcome="XX001")
+            record.operations.append(replace(read, began=moment, ended=moment + 1.5))
+        elif what in (DAMAGE, STORM, STALL):
+            record.marks.append(Mark(moment, what, ["proj1"]))
+    findings = Findings()
+    refusals(History(record, findings), findings)
+    assert (Rule.REFUSAL in findings.violations) == is_wrong
 
 
 @caught_by(Rule.MONOTONIC)
