@@ -220,7 +220,10 @@ def check_statements(admin: Db, crowd: Db, alone: Db, probes: Probes, later: str
         assert isinstance(refusal, Refusal) and "would bypass" in refusal.message, (sql, refusal)
     # Those who read another table are listed, but not what they wrote.
     listed = "SELECT FROM daybook.readers('public.staff', 'ann')"
-    assert not done(crowd, f"{listed} WHERE statement IS NOT NULL OR parameters IS NOT NULL").rows
+    done(admin, "SELECT shop FROM public.staff WHERE who = 'ann'")
+    assert done(crowd, f"{listed} WHERE role = 'admin'").rows
+    withheld = "statement, parameters, _types, _time_zone, _search_path, _relations"
+    assert not done(crowd, f"{listed} WHERE num_nonnulls({withheld}) > 0").rows
 
 
 def daybook(*arguments: str | Path) -> str:
