@@ -47,7 +47,12 @@ fn main() -> io::Result<()> {
     let mut scenarios = Vec::new();
     for file in files(Path::new("scenarios"))? {
         let name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        scenarios.push((name, fs::read_to_string(file)?));
+        let script = fs::read_to_string(file)?;
+        // What holds during an upgrade must hold after it too.
+        if script.contains(" version=7") {
+            scenarios.push((format!("{name}-upgraded"), script.replace(" version=7", "")));
+        }
+        scenarios.push((name, script));
     }
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     fs::write(out.join("rare_paths.rs"), format!("{:?}", arguments(&source, "reached(")))?;

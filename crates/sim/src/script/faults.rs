@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use daybook_disk::{Disk, SimDisk};
-use daybook_format::Position;
+use daybook_format::{ClusterVersion, Position};
 use daybook_projection::Input;
 use rand::Rng;
 
@@ -136,7 +136,11 @@ impl Story<'_> {
             "starve" => world.slow_down(node, Slowness::Starved),
             "speed-up" => world.speed_up(node),
             "mend-disk" => world.mend_disk(node),
-            "flip-bits" => flip_bits(world, node, command),
+            "flip-bits" => {
+                let part = command.text("files").unwrap_or_default();
+                flip_bits(world, node, part, command.number("at"));
+            }
+            "ruin" => ruin(world, node),
             "copy-disk" => {
                 self.disks.insert(command.required("as").to_owned(), world.back_up(node));
             }
@@ -156,7 +160,7 @@ impl Story<'_> {
     }
 }
 
-const NODE_FAULTS: [&str; 17] = [
+const NODE_FAULTS: [&str; 18] = [
     "start",
     "kill",
     "power-off",
@@ -170,15 +174,26 @@ const NODE_FAULTS: [&str; 17] = [
     "starve",
     "speed-up",
     "flip-bits",
+    "ruin",
     "copy-disk",
     "swap-disk",
     "replace",
     "double",
 ];
 
-/// Flips one bit in each file whose name has `files` in it: anywhere, or the share `at` into it.
-fn flip_bits(world: &mut World, node: Node, command: &Command<'_>) {
-    let (part, at) = (command.text("files").unwrap_or_default(), command.number("at"));
+/// Damages a projection's store so that it must rebuild. From version 8 it would repair its runs,
+/// but not its manifest, which it reads only when it starts.
+fn ruin(world: &mut World, node: Node) {
+    if world.profile.version < ClusterVersion::EIGHTH {
+        return flip_bits(world, node, ".run", None);
+    }
+    world.stop(node, false);
+    flip_bits(world, node, "manifest", None);
+    world.start(node);
+}
+
+/// Flips one bit in each file whose name has `part` in it: anywhere, or the share `at` into it.
+fn flip_bits(world: &mut World, node: Node, part: &str, at: Option<f64>) {
     let mut names = world.machine(node).disk.list().expect("the disk works");
     names.retain(|name| {
         let share = at.unwrap_or_else(|| world.rng.random());
