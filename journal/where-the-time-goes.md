@@ -7,3 +7,134 @@ And where does the time of one write, and of one lookup, go?
 Each node waits for a core that another node holds, and loopback has no limit of bytes or packets. So that run shows what all the work costs together, and not which node would stop first.
 
 **The smallest cluster that answers it** has five log replicas, twelve projections of 8 cores, and enough load machines that they are not the limit.
+
+**The answer: the projections.** At 209,000 a second the leader's ordering thread was 56% busy, and its link carried 123 of 670 MB a second.
+A projection that read its disk was [stuck on one thread](#a-projection-that-read-its-disk-kept-one-thread). With warm caches, those on the slowest hosts fell behind the log and sent their clients away.
+At 25,000 a second, about five sixths of a write's wait is spent on its six hops between machines.
+
+## The machines
+
+The 17 nodes each had a virtual machine of 8 AMD EPYC cores, and the load had eleven more, with 48 cores in all. Both builds were plain release builds, `4c016af4` and 0.6.0, and the newer tool drove both.
+Each cluster had 10 million prescriptions. No answer was wrong in any run. Waits are in ms, as the typical one / the slowest 1%.
+
+| Measured first | |
+|---|---|
+| An idle round trip | 2.0, and 4 to 16 at the slowest 1%. The higher figures include seconds in which disks were being timed |
+| A link | 220 to 407 MB a second to one machine, and 670 to four at once |
+| A synced write of 4 kB | 0.10 to 0.29 on the nodes' machines |
+| Cores that the hosts stole | 0.1 to 5 of a machine's 8, and other machines in each run |
+
+**So these machines cannot judge the number**, whose limit for a lookup is 10 ms, and single runs differ by a quarter. The network is a tunnel that runs on each machine's own cores.
+Twice a second, each machine recorded its node's metrics, each thread's time on a core and in the queue for one, its disk and network counters, and pings that only the kernels handle.
+
+## The table
+
+### Time, beside the limit
+
+| What | Took | The limit | How the limit was counted |
+|---|--:|--:|---|
+| Preloading 10 million prescriptions | 27 s | 5.3 s | The leader sent 3.6 GB, and its link carries 670 MB a second |
+| A write, at 25,000 a second for a minute | 11.9 / 58 | 6.2 | Three round trips and a sync |
+| A lookup, at 10,000 a second beside those | 6.8 / 38 | 4.2 | Two round trips, and the sync of its record |
+| Writes a second with 30,000 connections and 2,000 auditors, saturated | 209,000 | 500,000 | A projection's tunnel was 93% busy at 40,000 writes a second, and there are twelve. The leader's link allows 1.1 million |
+
+### When the machines finished
+
+| Phase, in seconds from its start | Half | 90% | The last |
+|---|--:|--:|--:|
+| Preload: a log replica has synced it, and a projection has applied it | 25.8 | 25.8 | 25.8 |
+| Preload: a projection has it in its files | 27.8 | 28.8 | 28.8 |
+| Preload: a projection has compared it with a peer's | 28.3 | 28.8 | 28.8 |
+| Catching up after saturation, from the last commit | 0 | 0.5 | 2.5 |
+
+The preload is 20,000 entries of 500 rows, and its rows give the time at which position 20,000 was reached.
+
+### One request
+
+The nodes' timers give means, so each hop has its mean in the typical half second, and in the slowest 1% of half seconds. The first and last hop of each request are found by subtraction.
+
+| Hop | At 25,000 a second | Saturated |
+|---|---|---|
+| **A write:** client to projection, running it, and back | 3.5 | Not measured, since requests queue in the tool |
+| Waiting at the projection to be sent | 0.9 / 2.8 | 2.0 / 5.5 |
+| Waiting for the leader's batch to close | 0.3 / 0.3 | 0.1 / 0.2 |
+| To a majority and back, with the sync | 3.8 / 4.6 | 12 / 22 |
+| Of that, a follower's write and sync | 0.4 / 4.5 | 1.1 / 14 |
+| To the leader and back, and waiting to be applied if the projection is far behind | 3.4 | 38 |
+| All from sending it to its verdict | 7.5 / 23 | 51 / 14,000 |
+| **A lookup:** client to projection, running it, and back | 2.9 | Not measured |
+| Its record, to a majority of witnesses and back | 4.0 / 20 | 36 / 545 |
+| Of that, a witness's sync | 0.3 / 3.6 | 0.6 / 9.3 |
+| **A ping** from a projection to the leader, meanwhile | 2.5 / 18 | 7.2 / 50 |
+
+### What the machines did
+
+Shares are percent of a machine's 8 cores. Daybook's share includes its system calls. The last column is how many of its threads were ready and had no core.
+
+| Phase | Machine | Daybook | The tunnel | Other system work | On disk | Stolen | Idle | Queued |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Preload | Leader | 20 | 6 | 9 | 1 | 5 | 60 | 0.1 |
+| | Followers | 11 | 4 | 7 | 1 | 5 | 72 | 0 |
+| | Projections | 19 | 2 | 4 | 0 | 7 | 68 | 0 |
+| 25,000 a second | Leader | 16 | 8 | 15 | 4 | 6 | 50 | 0.2 |
+| | Followers | 10 | 5 | 12 | 4 | 17 | 51 | 0.1 |
+| | Projections | 9 | 5 | 11 | 0 | 13 | 62 | 0 |
+| Saturated | Leader | 25 | 7 | 12 | 3 | 10 | 43 | 0.3 |
+| | Followers | 22 | 5 | 9 | 2 | 25 | 37 | 0.5 |
+| | Projections | 36 | 7 | 6 | 0 | 19 | 31 | 2.8 |
+
+- **In the preload they waited for the tool.** Its 24 connections each send 500 rows and wait 27 ms for the answer. The busiest thread was a projection's flushing, at 58%.
+- **At 25,000 they waited for the network,** and for the next request.
+- **Saturated, the projections waited for cores,** although a third of their cores were idle. Their threads were ready for as long as they ran. The leader waited for the projections.
+
+A saturated projection spent 70 µs on each of its own writes and 105 on a lookup. Each entry of the whole cluster cost it 1.6 µs to apply and 1.9 to flush.
+A transaction cost the leader's ordering thread 2.7 µs, its sockets' thread 2.0 and its compression 1.8.
+
+### Why the last were last
+
+| The last | Why | The evidence |
+|---|---|---|
+| The slowest 1% at 25,000 | A slower machine | The projection whose host stole 3.1 cores answered writes in 27 / 82, and its pings took 5.6. The two that lost 0.3 to 0.5 answered in 10 to 11 / 24 |
+| Catching up after saturation | A slower machine, and then a slow fetch | It lost 2.3 cores, fell behind and sent its clients away. With no clients and 3.4 idle cores it still lost ground, until it was 730,000 entries behind |
+| The preload's files | Not found | Two seconds lie between the first and the last |
+
+## Pushing it
+
+Saturation is 700,000 a second offered for 15 s, after 5 s, from 30,000 connections of one role and 2,000 auditors. The builds ran in turn. Their last two runs each followed a restart.
+
+| Run | 0.6.0: writes; lookups a second | `4c016af4` | Ratio of writes |
+|---|---|---|--:|
+| 1, warm | 192,808; 36,404 | 209,466; 20,223 | 1.09 |
+| 2, after a restart | 127,240; 20,455 | 188,252; 27,199 | 1.48 |
+| 3, after a restart | 165,089; 31,999 | 166,856; 25,665 | 1.01 |
+| Median | 165,089 | 188,252 | 1.14 |
+
+The floor is 1.15, and the hosts' noise is larger than the difference. A first probe of the new build, whose leader lost 3.9 cores, did 152,320.
+**Both builds handle this overload badly.** In every run, slow projections sent away 11,000 to 31,000 connections, which then logged in elsewhere.
+Requests failed in three of the new build's four runs (1, 4 and 2 of about four million) and in one of 0.6.0's three (31). The only error sent was `40003`, and the others got no answer.
+
+| Other loads on the new build | A second | Writes | Lookups |
+|---|--:|---|---|
+| A minute after a minute, with 30,000 connections and 100,000 lookups a second, begun just after a restart | 100,012 | 26 / 142 | 19,000 / 54,000 |
+| Exponent 1.01 | 24,933 | 11.5 / 39 | 6.9 / 27 |
+| The first second of a jump from idle | 24,679 | 13.9 / 79 | 7.6 / 61 |
+| One busy row, from 3,000 connections | 147,222 | 17 / 67 | 14 / 562 |
+| The same in a pipelined `BEGIN` | 147,580 | 18 / 49 | 14 / 1,835 |
+| The same with four round trips | 44,586 | 58 / 260 | 54 / 1,643 |
+
+That minute missed every limit. It answered 100,685 lookups a second, but never cleared the backlog of its cold start. One request failed, the leader changed once, and the comparison ended 80 s behind.
+
+## A projection that read its disk kept one thread
+
+After a restart, the twelve projections fell into two kinds, whatever their hosts stole.
+
+| In the third run | Writes a second | Cores in writers' threads | A request's wait inside it | Of that, for the log | Read from disk, MB a second |
+|---|--:|--:|--:|--:|--:|
+| Two with warm caches | 39,000 to 41,000 | 2.6 to 2.7 | 37 to 38 | 32 to 33 | 0 |
+| Nine with cold ones | 4,000 to 10,300 | 0.8 to 1.1 | 102 to 336 | 14 to 20 | 22 to 99 |
+
+The twelfth had sent its clients away. The slow ones had two to four idle cores. A projection adds a thread when one is three quarters busy, and it took that share from Tokio's count of busy time.
+A request that must read the disk hands its thread's other work to a spare, and Tokio then starts that count afresh, without adding what had passed. So the more a thread read, the idler it looked.
+With seven years of records, most reads miss the cache, so this would be the usual state. The benchmark's stores fit in memory, which hides it.
+
+**Wrong guesses.** I expected the leader's thread to fill first. I then blamed the feeds, since up to 8 of the 12 had gathered on one follower. But that follower's threads were half idle: the projections had rightly left the followers whose hosts stole most.
