@@ -307,14 +307,20 @@ async fn a_cut_archive_has_nothing_expired_and_gives_a_cluster_every_retained_an
     assert_eq!(marks_in(&store_contents(&cluster.dir().join("proj2"))), STAYING);
     cluster.run("verify --data daybook-data/log2 --keys safe --checkpoint early.txt").await;
     cluster.run("verify --data daybook-data/proj2 --keys safe --log saved").await;
-    for (place, start) in [("two", "snapshot"), ("saved", "base")] {
+    for place in ["two", "saved"] {
         assert_eq!(marks_in(&archive_contents(&cluster, place)), STAYING);
         cluster.run(&format!("verify --data {place} --keys safe --checkpoint early.txt")).await;
-        let restore = format!(
-            "restore --from {place} --keys safe --dir from-{place} --logs 1 --projections 1 \
-             --position {saved}"
-        );
+    }
+    // One archive may end after the other, so a restore to its end is checked against itself.
+    let to_saved = format!("two --position {saved}");
+    for (dir, from, start, log) in [
+        ("to-saved", &*to_saved, "snapshot", "three"),
+        ("to-end", "two", "snapshot", "two"),
+        ("from-backup", "saved", "base", "three"),
+    ] {
+        let restore =
+            format!("restore --from {from} --keys safe --dir {dir} --logs 1 --projections 1");
         assert!(cluster.run(&restore).await.contains(&format!("started from the {start}")));
-        cluster.run(&format!("verify --data from-{place}/proj1 --keys safe --log three")).await;
+        cluster.run(&format!("verify --data {dir}/proj1 --keys safe --log {log}")).await;
     }
 }

@@ -159,3 +159,20 @@ async fn an_archive_exposes_old_disks_when_no_projection_runs() {
     boot(&mut cluster, &["log2", "log3"]).await;
     cluster.expect_refusal("excuse log1 --reason outage", "archive has reached position").await;
 }
+
+#[tokio::test]
+async fn a_replica_that_stopped_in_good_order_has_no_torn_write_to_accept() {
+    let mut cluster = Cluster::up(3, 1).await;
+    cluster.await_whole().await;
+    let ledger = Ledger::start(&cluster, &["proj1"]).await;
+    cluster.signal("log1", Signal::KILL).await;
+    ledger.await_progress().await;
+    let record = ledger.stop().await;
+    cluster.signal("log2", Signal::TERM).await;
+    boot(&mut cluster, &["log2"]).await;
+    assert_stopped(&cluster).await;
+    assert!(cluster.run("status").await.contains("`daybook excuse log1 --reason"));
+    cluster.run("excuse log1 --reason outage").await;
+    until("proj1 to serve", async || cluster.target(&["proj1"]).connect().await.ok()).await;
+    record.check(&cluster).await;
+}
