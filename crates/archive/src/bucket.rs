@@ -48,6 +48,7 @@ pub struct Contents {
     /// Over a faulty link, every read of these fails.
     pub unreadable: BTreeSet<String>,
     pub listed_names: usize,
+    pub requests: usize,
     /// See [`Objects::width`].
     pub width: usize,
     /// See [`Objects::page_names`].
@@ -120,6 +121,7 @@ impl Bucket {
             is_locked: false,
             unreadable: BTreeSet::new(),
             listed_names: 0,
+            requests: 0,
             width: 1,
             page_names: 50,
         };
@@ -142,6 +144,7 @@ impl Bucket {
         }
         let outcome = {
             let contents = &mut *self.contents.lock();
+            contents.requests += 1;
             let fault = if self.is_faulty { contents.fault(kinds) } else { None };
             work(contents, fault)
         };

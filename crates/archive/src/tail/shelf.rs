@@ -13,7 +13,7 @@ use super::excerpt::{Excerpt, read_block};
 use crate::cut::{marker_name, read_index, read_marker, read_piece};
 use crate::file::{File, Kind, part_name};
 use crate::head::Head;
-use crate::objects::{self, list_parts};
+use crate::objects::{self, Listed, list_parts};
 use crate::part::within;
 use crate::stored::{Header, Stored};
 use crate::{ArchiveError, Damage, End, Keyring, Objects, Part, blocking, overlap};
@@ -27,6 +27,10 @@ const STARTS: usize = 1000;
 /// Readers of single blocks share one listing for each span of this many entries.
 const LISTED_TOGETHER: u64 = 1 << 20;
 const KEPT_LISTINGS: usize = 1024;
+/// A request for a part of this size takes far longer than its bytes do. A quiet cluster has many.
+const SHORT_BYTES: usize = 64 << 10;
+/// The most short parts that are read ahead at once.
+pub(super) const RUN_PARTS: usize = 64;
 
 /// A failure is shared too, or each reader would wait for a silent archive in turn. A shelf that has
 /// failed is opened anew.
@@ -66,17 +70,48 @@ impl<O: Objects> Shelf<O> {
         head.check_cluster(&self.objects, self.cluster).map(|()| head)
     }
 
+    fn open(&self, file: File, after: Position) -> Result<Part, ArchiveError> {
+        // Anyone could have made one, since it takes no key.
+        if file.is_plain() {
+            return Err(Damage::Altered.of(file.name));
+        }
+        let stored = Stored::decode(file, Kind::Part, Some(self.cluster), after)?;
+        self.signers.iter().try_for_each(|keys| stored.header.check_signature(keys))?;
+        Part::open(stored, &self.keys, LoggedCut::reach(self.cut))
+    }
+
     fn load(&self, after: Position) -> Result<Part, ArchiveError> {
-        let open = |file: File| {
-            // Anyone could have made one, since it takes no key.
-            if file.is_plain() {
-                return Err(Damage::Altered.of(file.name));
+        blocking(objects::read(&self.objects, &part_name(after), |file| self.open(file, after)))
+    }
+
+    /// The short parts that follow a short one, as far as `last`, fetched several at a time. Each is
+    /// chained to the one before. They end at anything amiss, which is left to [`Self::holding`].
+    pub(super) fn run_after(&self, first: &Part, last: Position) -> Vec<Part> {
+        let (mut run, mut end) = (Vec::new(), first.header.after);
+        if end.position >= last || !is_short(first) {
+            return run;
+        }
+        let listed = blocking(list_parts(&self.objects, end.position, RUN_PARTS));
+        let wanted = (listed.into_iter().flatten())
+            .take_while(|(after, file)| *after < last && file.bytes <= SHORT_BYTES as u64);
+        let mut wanted = wanted.peekable();
+        while wanted.peek().is_some_and(|(after, _)| *after == end.position) {
+            let group = Vec::from_iter(wanted.by_ref().take(self.objects.width()));
+            let get = async |objects: &O, (_, file): &(_, Listed)| objects.get(&file.name).await;
+            for ((after, listed), read) in
+                group.iter().zip(blocking(self.objects.at_once(&group, get)))
+            {
+                let file = read.ok().flatten().and_then(|it| File::check(&listed.name, it).ok());
+                match file.and_then(|it| self.open(it, *after).ok()) {
+                    Some(part) if part.header.before == end && is_short(&part) => {
+                        end = part.header.after;
+                        run.push(part);
+                    }
+                    _ => return run,
+                }
             }
-            let stored = Stored::decode(file, Kind::Part, Some(self.cluster), after)?;
-            self.signers.iter().try_for_each(|keys| stored.header.check_signature(keys))?;
-            Part::open(stored, &self.keys, LoggedCut::reach(self.cut))
-        };
-        blocking(objects::read(&self.objects, &part_name(after), open))
+        }
+        run
     }
 
     /// The positions that the last parts which begin by `last` follow, rising. The earliest of
@@ -208,6 +243,10 @@ impl<O: Objects> Shelf<O> {
             .numbers()
             .try_for_each(|it| sound(blocking(read_piece(place, (&cut, Some(&index)), it))?.1))
     }
+}
+
+fn is_short(part: &Part) -> bool {
+    part.file.bytes.len().max(part.entries_bytes()) <= SHORT_BYTES
 }
 
 /// Checks a part that spans a tip of the log against it.

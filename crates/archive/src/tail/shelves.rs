@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use super::descent::{Proved, header_at, step_down};
 use super::excerpt::Excerpt;
-use super::shelf::{Shelf, join};
+use super::shelf::{RUN_PARTS, Shelf, join};
 use super::{Access, TrimError, Watch};
 use crate::blocks::is_destroyed;
 use crate::cut::read_piece;
@@ -29,6 +29,8 @@ use crate::{ArchiveError, End, Keyring, Part, blocking};
 
 /// Each takes about 50 MiB.
 const KEPT_PARTS: usize = 4;
+/// Short parts that no reader has come to yet. That is a run for each of several readers.
+const PARTS_AHEAD: usize = 4 * RUN_PARTS;
 /// Once this many of the last twice as many single entries were in one part, it is loaded whole.
 const PICKS_BEFORE_WHOLE: usize = 64;
 /// While an archive has kept anyone waiting for this long, the others are asked first.
@@ -43,6 +45,8 @@ pub struct Shelves<A: Access> {
     sources: Mutex<Vec<Arc<Source<A::Objects>>>>,
     /// The one used last comes first. Each has the floor under which it was loaded.
     parts: Mutex<VecDeque<(Arc<Part>, Position)>>,
+    /// The same for those that were read ahead, until a reader comes to them.
+    ahead: Mutex<VecDeque<(Arc<Part>, Position)>>,
     /// The part of each entry that was lately read by itself, the latest first.
     picked: Mutex<VecDeque<RangeInclusive<Position>>>,
     proved: Proved,
@@ -94,6 +98,7 @@ impl<A: Access> Shelves<A> {
             turn,
             sources: Mutex::default(),
             parts: Mutex::default(),
+            ahead: Mutex::default(),
             picked: Mutex::default(),
             proved: Proved::default(),
             cut: Mutex::default(),
@@ -155,13 +160,16 @@ impl<A: Access> Shelves<A> {
                 && it.spans(position)
                 && *then >= floor.position.min(it.header.after.position)
         };
-        let part = parts.iter().position(holds).and_then(|place| parts.remove(place))?;
+        let take = |from: &mut VecDeque<_>| from.remove(from.iter().position(holds)?);
+        let part = take(&mut parts).or_else(|| take(&mut self.ahead.lock()))?;
         parts.push_front(part.clone());
+        parts.truncate(KEPT_PARTS);
         Some(part.0)
     }
 
-    /// The part that has the entry at `position`, which is at most the floor.
-    fn holding(&self, floor: Tip, position: Position) -> Result<Arc<Part>, String> {
+    /// The part that has the entry at `position`, which is at most the floor. Its reader will go on
+    /// to `last`.
+    fn holding(&self, floor: Tip, position: Position, last: Position) -> Result<Arc<Part>, String> {
         if let Some(part) = self.kept(floor, position) {
             return Ok(part);
         }
@@ -183,7 +191,7 @@ impl<A: Access> Shelves<A> {
                 causes.push(format!("the archive {} has just failed", source.url));
                 continue;
             }
-            match source.visit(|| self.load(&source, floor, position)) {
+            match source.visit(|| self.load(&source, floor, position, last)) {
                 Ok(part) => return Ok(part),
                 Err(error) => causes.push(error.to_string()),
             }
@@ -268,14 +276,25 @@ impl<A: Access> Shelves<A> {
         source: &Source<A::Objects>,
         floor: Tip,
         position: Position,
+        last: Position,
     ) -> Result<Arc<Part>, TrimError> {
         let shelf = self.shelf(source, floor)?;
         let is_first =
             self.parts.lock().iter().any(|it| it.0.header.after.position.next() == position);
         let part = Arc::new(shelf.holding(position, is_first).map_err(TrimError::at(&source.url))?);
-        match part.spans(floor.position) {
-            true => join(&part, floor).map_err(TrimError::at(&source.url))?,
-            false => self.prove(source, floor, part.header.after)?,
+        let prove = |part: &Part| match part.spans(floor.position) {
+            true => join(part, floor).map_err(TrimError::at(&source.url)),
+            false => self.prove(source, floor, part.header.after),
+        };
+        // The chain carries the proof of a run's last part back to all that are before it.
+        let run = shelf.run_after(&part, last.min(floor.position));
+        if run.last().is_some_and(|it| prove(it).is_ok()) {
+            run.iter().for_each(|it| self.proved.add(it.header.before));
+            let mut ahead = self.ahead.lock();
+            run.into_iter().rev().for_each(|it| ahead.push_front((it.into(), floor.position)));
+            ahead.truncate(PARTS_AHEAD);
+        } else {
+            prove(&part)?;
         }
         let mut parts = self.parts.lock();
         parts.push_front((part.clone(), floor.position));
@@ -287,12 +306,12 @@ impl<A: Access> Shelves<A> {
     /// the next one's, so both vouch for it.
     pub fn edge(&self, floor: Tip, size: Position) -> Result<(Tip, Frontier), String> {
         // Archives cut their parts in different places, so the earlier one may reach past `size`.
-        let mut parts = vec![self.holding(floor, size)?];
+        let mut parts = vec![self.holding(floor, size, size)?];
         let mut start = End::default();
         while let Some(before) = parts.last().map(|part| part.header.before.position)
             && before > Position::ORIGIN
         {
-            let earlier = self.holding(floor, before)?;
+            let earlier = self.holding(floor, before, before)?;
             if earlier.header.after.position <= size {
                 start = End::trusting(&earlier.header);
                 break;
@@ -328,7 +347,7 @@ impl<A: Access> ArchivedLog for Shelves<A> {
         let picked = (last == after.next()).then(|| self.pick(floor, last)).flatten();
         let kept = match picked {
             Some(entry) => Kept::Entries(entry),
-            None => self.holding(floor, after.next().min(last).max(first))?.kept(after, last),
+            None => self.holding(floor, after.next().min(last).max(first), last)?.kept(after, last),
         };
         Ok(match kept {
             Kept::Entries(Stretch { before, entries, after })

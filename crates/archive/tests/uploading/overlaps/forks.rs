@@ -57,6 +57,29 @@ fn gives(places: [&Bucket; 2], log: &MadeLog, position: u64) -> [bool; 2] {
     })
 }
 
+/// How far one reader gets, from the first entry towards the floor. All that it gets must be the log's.
+fn reads_on_to(places: [&Bucket; 2], log: &MadeLog) -> u64 {
+    let (shelves, floor, mut tip) = (shelves(places), log.tip(FLOOR), log.tip(0));
+    while tip != floor
+        && let Ok(answer) = shelves.read(floor, tip.position, floor.position)
+    {
+        let kept = Kept::in_answer(answer).unwrap();
+        assert_eq!([kept.before(), kept.after()], [tip, log.tip(kept.after().position.get())]);
+        tip = kept.after();
+    }
+    tip.position.get()
+}
+
+#[test]
+fn parts_of_one_entry_are_proved_a_run_at_a_time() {
+    let log = long_log("a");
+    let bucket = cut_at(&log, 1..=LENGTH);
+    let before = bucket.contents.lock().requests;
+    assert_eq!(reads_on_to([&bucket; 2], &log), FLOOR);
+    let requests = bucket.contents.lock().requests - before;
+    assert!(requests < FLOOR as usize * 5 / 4, "it made {requests} requests");
+}
+
 #[test]
 fn parts_of_a_fork_are_passed_over_for_the_other_archives() {
     let log = long_log("a");
@@ -74,6 +97,8 @@ fn parts_of_a_fork_are_passed_over_for_the_other_archives() {
             }
             assert_eq!(gives([&mixed, &mixed], &log, first + 1), [false; 2], "part {first}");
             assert_eq!(gives([&mixed, &sound], &log, first + 1), [true; 2], "part {first}");
+            assert!(reads_on_to([&mixed, &mixed], &log) <= first, "part {first}");
+            assert_eq!(reads_on_to([&mixed, &sound], &log), FLOOR, "part {first}");
         }
     }
 }
@@ -85,6 +110,7 @@ fn two_archives_that_each_lack_half_the_parts_prove_every_entry() {
     for (number, first) in (1..LENGTH).step_by(PART as usize).enumerate() {
         places[number % 2].contents.lock().files.remove(&name(first));
     }
+    assert_eq!(reads_on_to(places.each_ref(), &log), FLOOR);
     for position in (2..=FLOOR).step_by(2) {
         assert_eq!(gives(places.each_ref(), &log, position), [true; 2], "entry {position}");
     }
@@ -98,6 +124,7 @@ fn parts_that_overlap_prove_every_entry() {
         let again = cut_at(&log, [first - 1, long]).contents.lock().files[&name(first)].clone();
         bucket.contents.lock().files.insert(name(first), again);
         bucket.contents.lock().files.remove(&name(first + 2 * PART));
+        assert_eq!(reads_on_to([&bucket; 2], &log), FLOOR, "{long}");
         for position in (2..=FLOOR).step_by(2) {
             assert_eq!(gives([&bucket; 2], &log, position), [true; 2], "{position}, {long}");
         }
