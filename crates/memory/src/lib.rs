@@ -23,4 +23,6 @@ pub use prefetch::{Footprint, prefetch, prefetch_whole};
 pub use recycling::{Recycling, recycle_here};
 pub use share::{Kind, Share};
 pub use spare::{release_spare, release_spare_by};
-pub use thread::{Booking, Counting, Growth, book, check, is_short_of, uncharged, with_account};
+pub use thread::{
+    Booking, Counting, Growth, book, check, is_short_of, uncharged, with_account, with_refusal,
+};

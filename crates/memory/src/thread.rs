@@ -23,6 +23,8 @@ struct Tally {
     /// Invariant: set only while [`working_for`] holds a reference to that account.
     account: Cell<Option<NonNull<Account>>>,
     verdict: Cell<Option<Exceeded>>,
+    /// The latest that [`check`] has given, for [`with_refusal`].
+    refusal: Cell<Option<Exceeded>>,
 }
 
 thread_local! {
@@ -33,6 +35,7 @@ thread_local! {
             reported: Cell::new(0),
             account: Cell::new(None),
             verdict: Cell::new(None),
+            refusal: Cell::new(None),
         }
     };
 }
@@ -159,11 +162,19 @@ pub fn check() -> Result<(), Exceeded> {
             tally.report();
             let Some(why) = tally.verdict.get() else { return Ok(()) };
             tally.account().inspect(|account| account.note_refusal(why));
+            tally.refusal.set(Some(why));
             Err(why)
         })
     }
 
     if TALLY.with(|tally| tally.verdict.get().is_none()) { Ok(()) } else { check_again() }
+}
+
+/// Runs `work`, and also gives the latest refusal that it met on this thread, whether or not it went on.
+pub fn with_refusal<T>(work: impl FnOnce() -> T) -> (T, Option<Exceeded>) {
+    let earlier = TALLY.with(|tally| tally.refusal.take());
+    let outcome = work();
+    (outcome, TALLY.with(|tally| tally.refusal.replace(tally.refusal.get().or(earlier))))
 }
 
 /// Whether work that can do with less memory should, rather than take `more_bytes`.

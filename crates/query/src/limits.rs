@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use daybook_memory::{Account, Allowance};
-use daybook_value::{Result, SqlError, Value};
+use daybook_value::{Result, SqlError, SqlState, Value};
 
 pub const MAX_STATEMENT_BYTES: usize = 16 << 20;
 
@@ -62,6 +62,16 @@ impl RowBytes {
         SqlError::limit(format!(
             "one row's values, or one call's arguments, may have at most {MAX_ROW_BYTES} bytes"
         ))
+    }
+}
+
+/// Runs work that may take an error for an answer, as when it asks whether a view still binds. If it
+/// was ever refused memory, that is its result, whatever it made of the refusal.
+pub fn unless_refused<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    match daybook_memory::with_refusal(work) {
+        (Err(error), _) if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED => Err(error),
+        (_, Some(refusal)) => Err(refusal.into()),
+        (result, None) => result,
     }
 }
 

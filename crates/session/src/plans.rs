@@ -7,6 +7,7 @@ use daybook_catalog::{Catalog, SearchPath};
 use daybook_evidence::read_log::meaning_of_query;
 use daybook_format::Position;
 use daybook_memory::Account;
+use daybook_query::limits::unless_refused;
 use daybook_query::{
     Binder, Bound, Carried, Earlier, EarlierPoints, Guards, Limits, OutputColumn, Parsed,
     ReadClause, ReadPoint, Viewer, ast,
@@ -381,6 +382,26 @@ impl Source {
         &self,
         statement: &ast::Statement,
         catalog: &Arc<Catalog>,
+        asker: (&SearchPath, Option<Viewer>),
+        past: Option<&Catalog>,
+        earlier: &[Earlier],
+    ) -> Result<Planned> {
+        let bind = || self.bind_loosely(statement, catalog, asker, past, earlier);
+        let planned = unless_refused(bind)?;
+        self.has_known_names.store(!self.is_bound_as_it_runs(), Ordering::Relaxed);
+        Ok(planned)
+    }
+
+    /// True of a change of schema.
+    fn is_bound_as_it_runs(&self) -> bool {
+        self.is_write && !self.is_shared
+    }
+
+    /// It may pass over a lack of memory.
+    fn bind_loosely(
+        &self,
+        statement: &ast::Statement,
+        catalog: &Arc<Catalog>,
         (path, viewer): (&SearchPath, Option<Viewer>),
         past: Option<&Catalog>,
         earlier: &[Earlier],
@@ -420,12 +441,9 @@ impl Source {
             clause.check_mentions(bound, target)?;
         }
         let shown = columns.iter().flat_map(|columns| columns.iter().map(|column| &column.ty));
-        // A change of schema is bound only as it runs.
-        let is_bound_later = self.is_write && !self.is_shared;
-        self.has_known_names.store(!is_bound_later, Ordering::Relaxed);
         let uses_names = bound.uses_names
             || bound.uses_type_names
-            || is_bound_later
+            || self.is_bound_as_it_runs()
             || shown.chain(&parameters).any(|ty| ty.is_object_name());
         let kept = (uses_names || names.reads_catalog.get()).then(|| Arc::clone(catalog));
         let whole_version = (self.is_write || kept.is_some()).then(|| catalog.version());

@@ -162,6 +162,9 @@ pub struct ErrorFields {
     pub constraint: Option<String>,
     /// A character of the statement, counted from 1.
     pub position: Option<u32>,
+    /// Set for a `54000` that is [passing](SqlError::is_passing).
+    #[serde(skip)]
+    is_passing_limit: bool,
 }
 
 /// An error for a client. One pointer wide, so that results stay small.
@@ -181,6 +184,7 @@ impl SqlError {
             column: None,
             constraint: None,
             position: None,
+            is_passing_limit: false,
         }))
     }
 
@@ -202,6 +206,20 @@ impl SqlError {
     /// `54000`. The message should give the limit.
     pub fn limit(message: impl Into<String>) -> Self {
         Self::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+    }
+
+    /// `54000`, for a limit on time or on what statements share.
+    pub(crate) fn passing_limit(message: impl Into<String>) -> Self {
+        let mut error = Self::limit(message);
+        error.is_passing_limit = true;
+        error
+    }
+
+    /// Whether it tells of the moment, as a cancel does, or memory that others hold. It then says
+    /// nothing about the value that was being worked out.
+    pub fn is_passing(&self) -> bool {
+        self.is_passing_limit
+            || matches!(&self.code.as_str()[..2], "08" | "40" | "53" | "57" | "58")
     }
 
     /// `XX000`: a bug of ours, which ends the statement and not the process.
@@ -289,7 +307,11 @@ impl From<DecodeError> for SqlError {
 impl From<Exceeded> for SqlError {
     #[cold]
     fn from(exceeded: Exceeded) -> Self {
-        Self::limit(exceeded.to_string()).with_hint(match exceeded {
+        let error = match exceeded {
+            Exceeded::Account(_) => Self::limit(exceeded.to_string()),
+            _ => Self::passing_limit(exceeded.to_string()),
+        };
+        error.with_hint(match exceeded {
             Exceeded::Process(_) | Exceeded::Share(_) => "Try later, or on another projection.",
             _ => "Use fewer rows or smaller values, or raise query_memory_mib.",
         })
@@ -303,10 +325,10 @@ impl From<Stop> for SqlError {
             // No client sees it, since the query runs again.
             Stop::Recalled => Self::new(SqlState::QUERY_CANCELED, "the report gave way to others"),
             Stop::Refused(Resource::Memory, bytes) => Exceeded::Process(bytes as usize).into(),
-            Stop::Refused(Resource::Disk, bytes) => {
-                Self::limit(format!("running statements need more than {bytes} bytes of disk"))
-                    .with_hint("Use fewer rows or columns, try later, or raise query_disk_mib.")
-            }
+            Stop::Refused(Resource::Disk, bytes) => Self::passing_limit(format!(
+                "running statements need more than {bytes} bytes of disk"
+            ))
+            .with_hint("Use fewer rows or columns, try later, or raise query_disk_mib."),
         }
     }
 }

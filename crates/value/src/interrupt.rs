@@ -177,7 +177,7 @@ fn micros(time: Duration) -> u64 {
 
 fn ran_past(limit_micros: &AtomicU64) -> SqlError {
     let limit = Duration::from_micros(limit_micros.load(Relaxed));
-    SqlError::limit(format!("the statement ran past its limit of {limit:?}"))
+    SqlError::passing_limit(format!("the statement ran past its limit of {limit:?}"))
 }
 
 pub fn canceled() -> SqlError {

@@ -84,10 +84,13 @@ impl Expr {
         }
     }
 
-    /// As [`defer`], but a value that is too large can wait too. A subquery's want of memory cannot.
+    /// As [`defer`], but a value that is too large can wait too. A subquery's want of memory cannot,
+    /// nor can a lack that others have caused.
     #[cold]
     pub(crate) fn defer(&self, error: SqlError) -> Result<Failure> {
-        let is_of_size = error.code == SqlState::PROGRAM_LIMIT_EXCEEDED && !self.has_subquery();
+        let is_of_size = error.code == SqlState::PROGRAM_LIMIT_EXCEEDED
+            && !error.is_passing()
+            && !self.has_subquery();
         if is_of_size { Ok(Arc::new(error)) } else { defer(error) }
     }
 

@@ -62,26 +62,37 @@ impl Expr {
         row: &'a [Value],
         env: &Env,
     ) -> Result<Cow<'a, Value>> {
-        let stand_in = |error| self.beyond_timestamps(other, row, env).map(Cow::Owned).ok_or(error);
+        let stand_in = |error| self.beyond_timestamps(error, other, row, env).map(Cow::Owned);
         self.value(row, env).or_else(stand_in)
     }
 
     /// A date or a local time that no timestamp can hold still compares with them all, as in PostgreSQL.
     #[cold]
-    fn beyond_timestamps(&self, other: &Self, row: &[Value], env: &Env) -> Option<Value> {
-        let (input, cast) = self.as_widened_time()?;
-        let is_early = match input.eval(row, env).ok()? {
+    fn beyond_timestamps(
+        &self,
+        error: SqlError,
+        other: &Self,
+        row: &[Value],
+        env: &Env,
+    ) -> Result<Value> {
+        let is_beyond = error.code == SqlState::DATETIME_FIELD_OVERFLOW;
+        let Some((input, cast)) = self.as_widened_time().filter(|_| is_beyond) else {
+            return Err(error);
+        };
+        let is_early = match input.eval(row, env)? {
             Value::Date(date) => date.0 < 0,
             Value::Timestamp(time) => time.0 < 0,
-            _ => return None,
+            _ => return Err(error),
         };
         // Two such values could not be told apart.
-        if other.as_widened_time().is_some() && other.eval(row, env).is_err() {
-            return None;
+        if other.as_widened_time().is_some()
+            && let Err(its_own) = other.eval(row, env)
+        {
+            return Err(if its_own.is_passing() { its_own } else { error });
         }
         let time = Timestamp(if is_early { i64::MIN + 1 } else { i64::MAX - 1 });
         let has_zone = matches!(cast.to, Type::TimestampTz(_));
-        Some(if has_zone { Value::TimestampTz(time) } else { Value::Timestamp(time) })
+        Ok(if has_zone { Value::TimestampTz(time) } else { Value::Timestamp(time) })
     }
 
     /// A boolean expression's value, where `None` is NULL.

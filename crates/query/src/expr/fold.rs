@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use daybook_value::{Context, Dependence, Result, TimeZone, Type, Value};
 
-use super::{Comparison, Expr, Test};
+use super::{Comparison, Expr, Test, defer};
 use crate::Env;
 
 /// A plan keeps every folded value at once, so a call's larger result is computed for each row.
@@ -31,7 +31,9 @@ impl Expr {
             {
                 *self = Self::constant(value)
             }
-            Some(Err(_)) => *self = Self::Failing(Box::new(std::mem::replace(self, Self::NULL))),
+            Some(Err(error)) if !error.is_passing() => {
+                *self = Self::Failing(Box::new(std::mem::replace(self, Self::NULL)))
+            }
             _ => {}
         }
         self.sort_list();
@@ -40,13 +42,21 @@ impl Expr {
     /// Fixes the constants that depend on a time zone, so that no writer's own zone can move them.
     pub fn in_zone(mut self, zone: &str) -> Result<Self> {
         let settings = Context { zone: TimeZone::parse(zone)?, ..Context::default() };
+        let mut stop = None;
         self.replace(&mut |term| {
             let Self::Cast { cast, input } = term else { return None };
             let constant = input.as_const().filter(|_| cast.from == Type::Unknown)?;
-            let fixed = cast.apply(constant.clone(), &settings).ok()?;
+            let fixed = match cast.apply(constant.clone(), &settings) {
+                Ok(fixed) => fixed,
+                // A constant that is wrong in itself fails only for a row that reaches it.
+                Err(error) => {
+                    stop = defer(error).err().or(stop.take());
+                    return None;
+                }
+            };
             (cast.dependence_for(constant) == Dependence::Settings).then(|| Self::constant(fixed))
         });
-        Ok(self)
+        stop.map_or(Ok(self), Err)
     }
 
     /// Makes every cast and call work in `zone`, whatever the session's is. It does not reach into subqueries.

@@ -145,7 +145,7 @@ fn with_editor(
 ) -> Result<Outcome> {
     let mut editor =
         Editor { run, before, catalog: before.to_edit(), outcome: Outcome::of(command) };
-    edit(&mut editor)?;
+    daybook_query::limits::unless_refused(|| edit(&mut editor))?;
     // A dropped view that was ever replaced has no query for its grants to stand for.
     if before.views().any(|it| it.was_replaced && editor.catalog.relation_by_id(it.id).is_none()) {
         editor.follow_up().everywhere = true;
