@@ -33,7 +33,8 @@ struct Scratch {
 
 impl Scratch {
     fn take(parent: &Path) -> std::io::Result<Self> {
-        let lock = fs::File::open(parent)?;
+        // `daybook up` has the lock on the folder itself.
+        let lock = fs::File::create(parent.join("destroy.lock"))?;
         lock.try_lock()
             .map_err(|_| std::io::Error::other("another `daybook destroy` is using it"))?;
         let scratch = Self { folder: parent.join("destroy-scratch"), lent: 0.into(), _lock: lock };

@@ -11,7 +11,7 @@ use daybook_destruction::{Plan, plan, shown_time};
 
 use crate::common::{ConfigArg, say};
 
-/// Destroy the records that have expired, on every node and in every archive
+/// Count the records that have expired. This release destroys none
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

@@ -10,6 +10,7 @@ mod crashes;
 mod cuts;
 mod evidence;
 mod excuses;
+mod expired;
 mod files;
 mod first_release;
 mod harness;
