@@ -64,10 +64,12 @@ impl Session {
             false if has_committed => self.end_committed(),
             false => self.end(Scopes::roll_back),
         }
-        let was_final = !is_transient(&chosen);
+        let final_error = (!is_transient(&chosen)).then(|| chosen.clone());
         let mut error =
             Box::pin(self.caller().witness_refusal(chosen, refused, (context, &person))).await;
-        if was_final && is_transient(&error) {
+        if let Some(unseen) = final_error.filter(|_| is_transient(&error)) {
+            let is_of_step = replaced.is_some_and(|it| it.is_at_fault);
+            self.work.iter_mut().for_each(|work| work.take_back_error(&unseen, is_of_step));
             // Its record was late. A `ROLLBACK` would now fail a request that has reserved its id
             // for good, with an error that its client never got.
             let is_lost = self.work.take_if(|work| work.has_reserved_id()).is_some();

@@ -160,6 +160,17 @@ impl Work {
         cause
     }
 
+    /// Call when a transient error has taken the place of the final one that [`Work::abort`] gave.
+    /// Its client has not seen that, so no later run need give it again. A request keeps it, since
+    /// its record has every statement.
+    pub fn take_back_error(&mut self, error: &SqlError, is_of_step: bool) {
+        match is_of_step {
+            _ if !self.request.id.is_empty() => {}
+            true => self.steps.forget_last_seen(),
+            false => self.schema_errors.take_back(error, self.steps.len()),
+        }
+    }
+
     /// Call when the error under way has no statement of its own.
     pub fn note_failed_output(&mut self) {
         self.stage = Stage::OutputFailed;

@@ -40,6 +40,11 @@ impl SchemaErrors {
         !self.errors.is_empty() || !self.roles.is_empty()
     }
 
+    /// Forgets this error, if it is the last and came after so many steps.
+    pub fn take_back(&mut self, error: &SqlError, steps: usize) {
+        self.errors.pop_if(|last| last.place == steps && last.error == *error);
+    }
+
     pub fn forget_after(&mut self, steps: usize) {
         self.errors.retain(|it| it.place <= steps);
         self.roles.retain(|(place, _)| *place <= steps);

@@ -106,6 +106,12 @@ impl Transcript {
         self.failure.take_if(|place| *place == self.steps.len());
     }
 
+    /// For a step that was counted as seen, and whose error then never left.
+    pub fn forget_last_seen(&mut self) {
+        self.seen -= 1;
+        self.forget_held();
+    }
+
     pub fn forget_held(&mut self) {
         self.steps.truncate(self.seen);
     }

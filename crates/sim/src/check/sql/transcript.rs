@@ -37,12 +37,14 @@ impl Sent {
         Self { step, known, told: None, is_cut_short: false }
     }
 
-    /// The tables whose rows its error may quote. A write's `YD003` may stand for a broken
-    /// constraint, whose record was late. A cancel may stand for the rows that had left before it.
-    fn quoted(&self, code: &str) -> Vec<Name> {
+    /// The tables whose rows its error may quote. Under a request id, a write's `YD003` may stand
+    /// for a broken constraint whose record was late. A cancel may stand for the rows that had left before it.
+    fn quoted(&self, code: &str, has_id: bool) -> Vec<Name> {
         match self.step {
             Step::Select(name, ..) if code == "57014" && self.is_cut_short => vec![name],
-            _ if code == "23503" || code == "YD003" && self.step.writes() => TABLES.into(),
+            _ if code == "23503" || code == "YD003" && has_id && self.step.writes() => {
+                TABLES.into()
+            }
             Step::Write(name, _)
             | Step::Alter(name, _)
             | Step::Restore(name, _)
@@ -216,7 +218,10 @@ impl Transcript {
                     inputs.push(ErrorInput::Rows(Some(replay.tables.with_id(BASE).clone().into())));
                 }
                 // The rows are its own, with cells that its earlier writes took from elsewhere.
-                let quoted = sent.quoted(code).into_iter().map(|name| replay.tables.get(name));
+                let quoted = sent
+                    .quoted(code, self.id().is_some())
+                    .into_iter()
+                    .map(|name| replay.tables.get(name));
                 inputs.extend(quoted.map(|table| ErrorInput::Rows(table.cloned())));
             }
             if !matches!(told, Err(code) if !is_modelled(code)) {
