@@ -54,8 +54,9 @@ struct Path {
     /// Since when bytes have been missing before this offset, which has arrived.
     gap: Option<(Time, usize)>,
     round_trip: Option<Duration>,
-    /// Something that went after the last part has been answered, so no round trip need be allowed for.
-    is_overtaken: bool,
+    /// When something that went after the last part was answered, unless new bytes have come since.
+    /// What is owed then waits in no queue, so neither a round trip nor a late copy excuses it.
+    overtaken_at: Option<Time>,
     arrivals: VecDeque<(Time, usize)>,
     /// Invariant: the sum of those.
     arrived_bytes: usize,
@@ -147,13 +148,13 @@ impl Flight {
             path.sent_at.insert(part.start, now);
         }
         path.sent.insert(part.clone());
-        path.is_overtaken = false;
+        path.overtaken_at = None;
         Some(part)
     }
 
     /// Notes the answer to a question that took the present path after the last part.
-    pub fn note_overtaken(&mut self) {
-        self.path.is_overtaken = true;
+    pub fn note_overtaken(&mut self, now: Time) {
+        self.path.overtaken_at.get_or_insert(now);
     }
 
     fn give_up_overtaken(&mut self, now: Time) {
@@ -188,6 +189,7 @@ impl Flight {
             let path = &mut self.path;
             let took = path.sent_at.remove(&part.start).map(|sent| now.since(sent));
             path.round_trip = path.round_trip.into_iter().chain(took).min();
+            path.overtaken_at = None;
             path.arrivals.push_back((now, part.len()));
             path.arrived_bytes += part.len();
             if self.missing.first().is_some_and(|first| first.start < part.start) {
@@ -222,8 +224,10 @@ impl Flight {
     /// calls is not counted.
     pub fn has_stopped(&mut self, now: Time) -> bool {
         self.skip_own_pause(now);
-        let longest = if self.path.is_overtaken { self.patience } else { self.longest_silence() };
-        self.silence(now) >= longest
+        match self.path.overtaken_at.filter(|_| self.owed_bytes() > 0) {
+            Some(at) => self.silence(now) >= self.patience || now.since(at) >= PATIENCE,
+            None => self.silence(now) >= self.longest_silence(),
+        }
     }
 
     /// Time in which this process did not run is neither a silence nor part of a round trip.
@@ -231,6 +235,7 @@ impl Flight {
         if now.since(std::mem::replace(&mut self.advanced_at, now)) >= PATIENCE / 2 {
             (self.fed_at, self.left.1) = (now, now);
             self.path.sent_at.clear();
+            self.path.overtaken_at = None;
         }
     }
 
@@ -330,6 +335,26 @@ mod tests {
             flight.has_stopped(Time(ms * 1000))
         });
         assert_eq!(stopped_at, Some(5200));
+    }
+
+    #[test]
+    fn late_copies_are_no_sign_of_life_once_a_later_question_has_been_answered() {
+        let stopped_at = |is_answered: bool| {
+            let mut flight = Flight::new(1000);
+            flight.add(2000);
+            let parts = all(&mut flight, 0);
+            (0..2000).step_by(10).find(|&ms| {
+                let now = Time(ms * 1000);
+                if ms % 150 == 0 {
+                    flight.arrived(now, parts[0].clone());
+                }
+                if is_answered && ms == 80 {
+                    flight.note_overtaken(now);
+                }
+                flight.has_stopped(now)
+            })
+        };
+        assert_eq!([true, false].map(stopped_at), [Some(280), None]);
     }
 
     #[test]

@@ -18,8 +18,8 @@ use crate::{Config, Effect};
 
 /// How long a lender may say that it is reading.
 const LONGEST_READ: Duration = Duration::from_secs(2);
-/// A silent lender is asked this often whether it is there, if its round trip is longer. That may
-/// have been timed during a fault that has passed.
+/// A silent lender is asked this often whether it is there. Its answer shows that what it owes is
+/// not on its way, whatever round trip and patience an earlier fault has left.
 const PROBE_EVERY: Duration = Duration::from_millis(80);
 /// A lender that is left keeps what it owes, unless that would take it over a second and is more than this.
 const LITTLE_BYTES: usize = 64 << 10;
@@ -137,7 +137,7 @@ impl Backlog {
         match part {
             Part::Bytes { offset, bytes } if bytes.is_empty() => {
                 if is_current && offset == self.asks && !self.is_lender_reading {
-                    self.flight.note_overtaken();
+                    self.flight.note_overtaken(now);
                 }
             }
             Part::Bytes { offset, bytes } => {
@@ -185,7 +185,7 @@ impl Backlog {
             |log, at| Effect::ToLog(log, ToLog::AskPart(WantedPart { entry, bytes: at..at }));
         let silence = self.flight.silence(now);
         effects.extend(self.lenders.call(now, silence).into_iter().map(|log| call(log, 0)));
-        if silence.min(self.flight.round_trip()).min(now.since(self.probed_at)) >= PROBE_EVERY {
+        if silence.min(now.since(self.probed_at)) >= PROBE_EVERY {
             self.probed_at = now;
             effects.push(call(self.lenders.current(), self.asks));
         }
