@@ -15,4 +15,10 @@ Any error that displaces an answer of a committed request becomes `40003`, even 
 
 *Test.* `a_stored_error_never_stands_in_for_a_committed_answer`, in `session`.
 
+*Why the simulator missed it.* Planted again, it passed over 1,000 seeds. Four things must meet: a committed request that went on from `YD002` is repeated; rows come before that error;
+nothing has been answered before that message, since otherwise the lost savepoint turns the error into a harmless `40001`; and the rows' record waits in vain after the snapshot was confirmed.
+An ambush now cuts a projection off as it sends records while such a repeat waits. Alone, that had caught nothing after nine minutes of CPU time, and the trace of one seed had the ambush only after an earlier answer.
+So such requests now also show rows first, are repeated three times in four, and are repeated in one message at least half the time.
+`scripts/planted-bugs 700000 sql-stored-error` then caught it in 208 seeds.
+
 **R131** has [its own file](R131-checks-and-a-late-ping.md).

@@ -1,4 +1,5 @@
-//! Faults that wait for the worst moment: just after a replica votes, wins, syncs or commits.
+//! Faults that wait for the worst moment: just after a replica votes, wins, syncs or commits,
+//! or just as a projection needs its peer or its witnesses.
 //!
 //! Those moments last a millisecond, so faults at random times almost never meet them.
 
@@ -9,6 +10,7 @@ use daybook_log::{Role, Status};
 use rand::Rng;
 
 use super::{FaultKind, Undo};
+use crate::check::sql::Ledger;
 use crate::profile::{pick, up_to};
 use crate::world::{Event, Node, World};
 
@@ -82,6 +84,23 @@ impl World {
             self.note(|| format!("FAULT {route:?} is cut in mid-copy"));
             self.network.cut.insert(route);
             self.schedule(DONOR_SILENCE, Event::Undo(Undo::Mend(vec![route])));
+        }
+    }
+
+    /// Call when a projection sends records of reads to a witness. They may be those of a repeat's
+    /// rows, which then wait in vain for the whole wait limit.
+    pub(crate) fn spring_on_records(&mut self, index: usize) {
+        let is_exposed = |ledger: &Ledger| ledger.awaits_rows_before_stored_error();
+        if self.profile.faults.is_empty()
+            || !self.checker.borrow().sql.as_ref().is_some_and(is_exposed)
+        {
+            return;
+        }
+        let all = (0..self.logs.len()).map(|log| (Node::Projection(index), Node::Log(log)));
+        let routes = Vec::from_iter(all.filter(|&route| self.network.cut.insert(route)));
+        if !routes.is_empty() {
+            self.note(|| format!("FAULT {routes:?} are cut under a repeat's records"));
+            self.schedule(self.profile.wait_limit * 5 / 4, Event::Undo(Undo::Mend(routes)));
         }
     }
 

@@ -12,13 +12,13 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::Sql;
 use super::draw::Draw;
 use super::line::{Dropping, Line, Mishaps};
 use super::link::Doors;
 use super::replies::{Response, STALE};
-use super::step::{Role, SCHEMA, Step};
+use super::step::{Role, SCHEMA, Step, When};
 use super::views::{self, UTC, ZONES, Zone};
+use super::{LATEST_SYNC, Sql};
 use crate::check::Checker;
 use crate::check::sql::{Exchange, Ledger, Seen, TryId, Wait, is_transient};
 use crate::profile::{millis, pick, up_to};
@@ -106,6 +106,7 @@ impl Client {
         let request = self.ledger().begin_request(self.role);
         let (mut id, mut ending) = (has_id.then(|| format!("request-{request}")), Ending::TryAgain);
         let may_repeat = has_id || is_in_parts(program);
+        let share_repeated = if may_store_expiry(program) { 0.75 } else { 0.25 };
         for _ in 0..if may_repeat { MOST_TRIES } else { 1 } {
             // The person names the request in its entry and in its reads' records.
             let mut greeting = format!(
@@ -127,7 +128,7 @@ impl Client {
                 Ending::Closed(next) => id = Some(next.clone()),
                 Ending::TryAgain => {}
                 // As if the answer had been lost on its way.
-                _ if may_repeat && self.rng.random_ratio(1, 4) => self.line = None,
+                _ if may_repeat && self.rng.random_bool(share_repeated) => self.line = None,
                 _ => break,
             }
             self.think().await;
@@ -140,6 +141,9 @@ impl Client {
         let is_block = rest[0] == Step::Begin;
         let is_whole = !is_block || self.habits.prepares_ahead && self.rng.random_ratio(9, 10);
         let most = if is_whole { usize::MAX } else { pick(&mut self.rng, &[1, 1, 3, usize::MAX]) };
+        // A stored error can take an earlier result's place only if both are in one message.
+        let is_exposed = attempt.number > 0 && may_store_expiry(rest.make_contiguous());
+        let most = if is_exposed && self.rng.random() { usize::MAX } else { most };
         let mut is_guarded = false;
         while !rest.is_empty() {
             let steps = next_message(&rest, most);
@@ -189,7 +193,7 @@ impl Client {
     /// Some drivers hide an error, and then go on as if the transaction were sound.
     async fn try_to_go_on(&mut self, attempt: TryId, code: &str, failed: Option<&Step>) {
         let text = match failed {
-            Some(Step::Savepoint) => "ROLLBACK TO s",
+            Some(Step::Savepoint | Step::Release | Step::RollbackTo) => "ROLLBACK TO s",
             _ if code == "40001" => "COMMIT",
             _ => return,
         };
@@ -205,11 +209,14 @@ impl Client {
             let later = Dropping::After(up_to(&mut self.rng, soon));
             pick(&mut self.rng, &[Dropping::AmidRequest, later])
         });
+        let is_sync_late = self.rng.random_bool(self.habits.late_syncs);
+        let sync_delay =
+            if is_sync_late { up_to(&mut self.rng, LATEST_SYNC) } else { Duration::ZERO };
         self.ledger().send(attempt, steps, cancel_after.is_some());
         let (began, (mut line, mut seen)) = (self.around.now(), self.line.take()?);
         let templates = Vec::from_iter(steps.iter().map(Step::template));
         let Some(response) =
-            self.in_time(line.send(&templates, Mishaps { cancel_after, drop })).await
+            self.in_time(line.send(&templates, Mishaps { cancel_after, drop, sync_delay })).await
         else {
             self.ledger().hang_up(attempt, line.was_cut_off);
             return None;
@@ -282,6 +289,11 @@ impl Client {
 
 fn is_in_parts(program: &[Step]) -> bool {
     matches!(program, [Step::InParts(_)])
+}
+
+/// Whether it would go on from `YD002`, which its repeats must then be given in the same place.
+fn may_store_expiry(program: &[Step]) -> bool {
+    program.windows(2).any(|it| matches!(it, [Step::Savepoint, Step::Select(_, _, When::AsOf(_))]))
 }
 
 fn ends_savepoint(step: &Step) -> bool {

@@ -34,6 +34,8 @@ pub enum Theme {
     Expired,
     /// Short transactions of writes, sent whole, which mostly take the straight path.
     Prepared,
+    /// Queries whose Sync is seconds late, beside revokes and moves of the horizon that last as long.
+    LateSyncs,
 }
 
 impl Theme {
@@ -59,6 +61,9 @@ impl Theme {
         if rng.random_ratio(1, 5) {
             let rivals = [pick(rng, &upsets), Access, pick(rng, &work)].map(|theme| (theme, 4));
             return [&[(Prepared, 30)], &rivals[..]].concat();
+        }
+        if rng.random_ratio(1, 25) {
+            return vec![(LateSyncs, 20), (Write, 5)];
         }
         let mut themes = match pick(rng, &[None, None, None, Some(0.4), Some(1.0)]) {
             None => vec![(pick(rng, &work), 10), (pick(rng, &upsets), 10)],
@@ -110,6 +115,7 @@ impl Draw<'_> {
                     (0..self.rng.random_range(1..=3)).map(|_| self.brief_write()).collect();
                 if self.rng.random() { block(writes) } else { vec![self.brief_write()] }
             }
+            Theme::Transaction if self.rng.random_ratio(1, 3) => self.stacked_savepoints(),
             Theme::Transaction => block(self.several(Self::statement)),
             Theme::Reader => block(self.several(Self::read)),
             Theme::Locks => {
@@ -154,9 +160,21 @@ impl Draw<'_> {
             Theme::Expired if self.administers() => vec![Step::AdvanceHorizon(self.commit)],
             Theme::Expired => {
                 let expired = Step::Select(table, Query::Sum, When::AsOf(self.first));
-                let caught = vec![self.write(), Step::Savepoint, expired, Step::Release];
+                let shown = Step::Select(table, Query::Sum, When::Now);
+                let caught = vec![self.write(), shown, Step::Savepoint, expired, Step::Release];
                 block([self.perhaps_several(Self::statement), caught].concat())
             }
+            Theme::LateSyncs if self.administers() => {
+                let [grant, revoke] =
+                    [Change::Grant, Change::Revoke].map(|it| Step::Alter(table, it));
+                let changes = [grant, revoke, Step::AdvanceHorizon(self.commit)];
+                Vec::from_iter(changes.choose(self.rng).cloned())
+            }
+            // A query of the present is run again before its result is given, and one of the past is not.
+            Theme::LateSyncs if self.rng.random_ratio(2, 3) => {
+                vec![Step::Select(table, self.query(), When::AsOf(self.commit))]
+            }
+            Theme::LateSyncs => vec![self.read()],
             Theme::Parts if self.administers() => vec![Step::InParts(self.request)],
             Theme::Parts => self.alone_or_among_writes(Self::use_of_any_chart),
         }
@@ -335,6 +353,15 @@ impl Draw<'_> {
             }
         }
         steps
+    }
+
+    /// The first savepoint stays, so a client that lost a later one could return to it by mistake.
+    fn stacked_savepoints(&mut self) -> Vec<Step> {
+        let mut steps = vec![Step::Savepoint, self.statement(), Step::RollbackTo];
+        for _ in 0..self.rng.random_range(2..=4) {
+            steps.extend([Step::Savepoint, self.statement(), Step::Release]);
+        }
+        block(steps)
     }
 
     fn perhaps_several(&mut self, one: fn(&mut Self) -> Step) -> Vec<Step> {

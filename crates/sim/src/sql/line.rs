@@ -21,6 +21,7 @@ use crate::world::Surroundings;
 
 /// Just over how long a connection waits for the message that follows an Execute.
 const LONG_GAP: Duration = Duration::from_millis(1100);
+const SYNC_BYTES: usize = 5;
 const READ_BYTES: usize = 64 << 10;
 
 pub struct Line {
@@ -44,6 +45,8 @@ pub struct Mishaps {
     /// At zero, the cancel arrives before the first byte.
     pub cancel_after: Option<Duration>,
     pub drop: Option<Dropping>,
+    /// How long its last bytes are held back. In the extended protocol, those are the Sync.
+    pub sync_delay: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,20 +95,20 @@ impl Line {
         }
         let mut position = None;
         if let Some(flight) = self.driver.prepare(templates) {
-            match self.fly(flight, None).await? {
+            match self.fly(flight, Mishaps::default()).await? {
                 Response { error: None, position: told, .. } => position = told,
                 refused => return Some(refused),
             }
         }
         let flight = self.driver.request(templates);
-        let response = self.fly(flight, mishaps.drop).await?;
+        let response = self.fly(flight, mishaps).await?;
         Some(Response { position: response.position.or(position), ..response })
     }
 
     /// A statement that is refused here is prepared again with its request, as usual.
     pub async fn prepare_ahead(&mut self, templates: &[String]) -> Option<Response> {
         match self.driver.prepare_ahead(templates) {
-            Some(flight) => self.fly(flight, None).await,
+            Some(flight) => self.fly(flight, Mishaps::default()).await,
             None => Some(Response::default()),
         }
     }
@@ -122,15 +125,20 @@ impl Line {
         self.canceler.send(key, &self.around).await;
     }
 
-    async fn fly(&mut self, mut flight: Flight, drop: Option<Dropping>) -> Option<Response> {
+    async fn fly(&mut self, mut flight: Flight, mishaps: Mishaps) -> Option<Response> {
+        let Mishaps { drop, sync_delay, .. } = mishaps;
         (self.was_prepared, self.was_cut_off) =
             (flight.is_prepared, drop == Some(Dropping::AmidRequest));
         if self.was_cut_off {
             // Most often, all but the Sync or a part of it has left.
-            let most = pick(&mut self.rng, &[5, flight.bytes.len()]);
+            let most = pick(&mut self.rng, &[SYNC_BYTES, flight.bytes.len()]);
             flight.bytes.truncate(flight.bytes.len() - self.rng.random_range(1..=most));
         }
-        let pieces = self.pieces(&flight.bytes);
+        let (early, sync) = flight.bytes.split_at(flight.bytes.len().saturating_sub(SYNC_BYTES));
+        let pieces = match sync_delay.is_zero() {
+            true => self.pieces(&flight.bytes),
+            false => vec![(early, sync_delay), (sync, Duration::ZERO)],
+        };
         let Self { end, driver: Driver { replies, .. }, canceler, around, rng, slowness, .. } =
             self;
         let key = replies.key;

@@ -152,7 +152,7 @@ impl Client {
         let is_canceled = line.is_welcomed() && self.rng.random_bool(self.habits.cancels);
         let cancel_after = is_canceled.then(|| up_to(&mut self.rng, Duration::from_millis(5)));
         let statements = Vec::from_iter(script.split(';').map(Into::into));
-        let sent = line.send(&statements, Mishaps { cancel_after, drop: None });
+        let sent = line.send(&statements, Mishaps { cancel_after, ..Mishaps::default() });
         let mut response = self.in_time(sent).await.filter(|it| it.error.is_none())?;
         line.finish_cancel().await;
         self.line = Some((line, seen));

@@ -40,6 +40,8 @@ pub const OLD_READS_SEEDS: Range<u64> = 2 * FIRST_SQL_SEED..3 * FIRST_SQL_SEED;
 pub const TRIMMED_SQL_SEEDS: Range<u64> = 3 * FIRST_SQL_SEED..4 * FIRST_SQL_SEED;
 /// Work on so many charts has three parts, or more if others get in its way.
 const MANY_CHARTS: i64 = 800;
+/// A statement waits a second for its Sync before it runs, and its result may then be held for another.
+const LATEST_SYNC: Duration = Duration::from_secs(4);
 /// How long clients may take to finish where nothing is broken.
 const FINISH: Duration = Duration::from_secs(120);
 
@@ -62,6 +64,8 @@ pub struct Sql {
     prepares_ahead: bool,
     /// The share of connections that send their bytes in pieces, and the same that read slowly.
     dawdles: f64,
+    /// The share of messages whose Sync is held back for up to [`LATEST_SYNC`].
+    late_syncs: f64,
     /// The share of messages during which their connection drops.
     drops: f64,
     /// Its reads are then answered by a projection that is cut off, and a lost disk leaves a gap.
@@ -109,6 +113,7 @@ impl Profile {
             charts: if has(Theme::Parts) { MANY_CHARTS } else { FIRST_CHARTS },
             has_zones: has(Theme::Zones),
             prepares_ahead: has(Theme::Prepared),
+            late_syncs: if has(Theme::LateSyncs) { 0.3 } else { 0.0 },
             themes,
             ids: pick(rng, &[0.0, 0.3, 0.9]),
             cancels: pick(rng, &[0.0, 0.02, 0.2]),
@@ -139,6 +144,11 @@ impl Profile {
             profile.weather = Weather { latency: profile.weather.latency, ..Weather::CALM };
             (profile.duration, sql.wait_limit) = (sql.thought * 60, FINISH);
         }
+        if sql.late_syncs > 0.0 {
+            profile.duration += LATEST_SYNC * 2;
+            (sql.clients, sql.prepares) = (10, sql.prepares.max(0.9));
+            sql.patience = sql.patience.max(LATEST_SYNC * 2);
+        }
         Self { plot: Plot::Sql, sql: Some(sql), projections: profile.projections.min(4), ..profile }
     }
 }
@@ -153,6 +163,7 @@ impl World {
         let careful = Sql {
             cancels: 0.0,
             drops: 0.0,
+            late_syncs: 0.0,
             patience: FINISH,
             wait_limit: FINISH / 8,
             ..habits.clone()

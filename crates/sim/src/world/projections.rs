@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use daybook_format::protocol::FromLog;
+use daybook_format::protocol::{FromLog, ToLog};
+use daybook_format::witness::ToWitness;
 use daybook_format::{ClusterVersion, ProjectionId, Time};
 use daybook_log::ClientId;
 use daybook_projection::{
@@ -193,6 +194,10 @@ impl World {
             self.hear_witness(index, from, message);
             return self.step_recorder(index);
         }
+        // A part is taken as it arrives, and so is not shown with the inputs that wait their turn.
+        if let Work::Projection(Input::FromLog(from, part @ FromLog::Part { .. })) = &work {
+            self.note(|| format!("{node:?} <- {from} {:.100}", format!("{part:?}")));
+        }
         let Some(process) = &mut self.projections[index].process else { return };
         if let Work::Projection(input) = work {
             process.clock.0.store(now.0, Relaxed);
@@ -318,6 +323,11 @@ impl World {
         let node = Node::Projection(index);
         match effect {
             Effect::ToLog(to, message) => {
+                if let ToLog::Witness(ToWitness::Append { run, .. }) = &message
+                    && !run.chunks.is_empty()
+                {
+                    self.spring_on_records(index);
+                }
                 self.send_to_log(node, to, || daybook_log::Input::Client {
                     from: ClientId(index as u64),
                     message: message.clone(),

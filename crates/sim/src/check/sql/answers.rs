@@ -6,7 +6,7 @@ use daybook_evidence::read_log::Kind;
 use daybook_format::Position;
 
 use super::refusals::{is_transient, oldest_named};
-use super::transcript::{Sent, Transcript};
+use super::transcript::{Known, Sent, Transcript};
 use super::views::{BAD_CAST, Sight};
 use super::{Ledger, TryId, Wait};
 use crate::sql::step::{Change, Step, When, Write};
@@ -39,6 +39,7 @@ impl Ledger {
     pub fn hear(&mut self, exchange: &Exchange<'_>, seen: &mut Seen) {
         let Exchange { attempt, response, .. } = *exchange;
         let Response { answers, error, position, .. } = response;
+        self.exposed_repeats.remove(&attempt.request);
         let (from, error_text) =
             (seen.projection + 1, error.as_ref().map(|it| (&it.code, &it.message)));
         self.dialogue
@@ -77,16 +78,19 @@ impl Ledger {
         let alters = transcript.has(|step| matches!(step, Step::Alter(..)));
         let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
         for (place, (sent, lines)) in waiting.zip(&exchange.response.answers).enumerate() {
-            if let Some(&left) = exchange.response.left_at.get(place)
-                && let Some((_, known)) =
-                    self.returned.iter().rfind(|it| it.0 + LONGEST_HOLD < left)
+            if let Some(&[began, ended]) = exchange.response.left_at.get(place)
                 && sent.step.shows_rows()
                 && !alters
             {
-                sent.known.access = sent.known.access.max(known.access);
+                let known_by = |left| {
+                    let returned = self.returned.iter().rfind(|it| it.0 + LONGEST_HOLD < left);
+                    returned.map_or(Known::default(), |it| it.1)
+                };
+                sent.known.access = sent.known.access.max(known_by(ended).access);
+                // A result whose first rows have left finishes, wherever the horizon moves.
                 if matches!(sent.step, Step::Select(_, query, When::AsOf(_)) if query.start().is_none())
                 {
-                    sent.known.horizon = sent.known.horizon.max(known.horizon);
+                    sent.known.horizon = sent.known.horizon.max(known_by(began).horizon);
                 }
             }
             sent.told = Some((Ok(lines.clone()), self.known.commit));

@@ -16,7 +16,7 @@ mod transcript;
 mod troubles;
 mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use daybook_catalog::spaces;
@@ -61,6 +61,20 @@ struct Request {
     progress: parts::Progress,
 }
 
+impl Request {
+    /// An error that the tables decide ends a run by itself, so only the others count.
+    fn has_rows_before_stored_error(&self, message: &[Step]) -> bool {
+        let Some((_, by)) = self.written else { return false };
+        let has_failed = |step: &Step| {
+            self.tries[by].sent.iter().any(|sent| {
+                sent.step == *step
+                    && matches!(&sent.told, Some((Err(code), _)) if !refusals::is_modelled(code))
+            })
+        };
+        message.iter().skip_while(|step| !step.shows_rows()).skip(1).any(has_failed)
+    }
+}
+
 pub struct Ledger {
     has_faults: bool,
     timeline: Timeline,
@@ -76,6 +90,8 @@ pub struct Ledger {
     pub reads: reads::Reads,
     pub troubles: troubles::Troubles,
     pub counts: BTreeMap<&'static str, u64>,
+    /// See [`Ledger::awaits_rows_before_stored_error`].
+    exposed_repeats: BTreeSet<usize>,
     /// What has been sent and heard, until the trace takes it.
     dialogue: Vec<String>,
 }
@@ -94,6 +110,7 @@ impl Ledger {
             reads: reads::Reads::new(habits.is_clerk_synced),
             troubles: troubles::Troubles::default(),
             counts: BTreeMap::new(),
+            exposed_repeats: BTreeSet::new(),
             dialogue: Vec::new(),
         }
     }
@@ -198,6 +215,15 @@ impl Ledger {
         transcript.messages += 1;
         transcript.is_canceled &= matches!(steps[0], Step::CopyData(..));
         transcript.is_canceled |= is_canceled;
+        if self.requests[attempt.request].has_rows_before_stored_error(steps) {
+            self.exposed_repeats.insert(attempt.request);
+        }
+    }
+
+    /// Whether a repeat waits for rows, and then for an error that its committed try went on from.
+    /// If the rows cannot leave, that error is at hand, and must not take their place.
+    pub fn awaits_rows_before_stored_error(&self) -> bool {
+        !self.exposed_repeats.is_empty()
     }
 
     pub(super) fn committed(&mut self, entry: &Entry<'_>) {

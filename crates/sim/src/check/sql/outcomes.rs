@@ -35,6 +35,7 @@ impl Ledger {
     /// asks for the commit of its writes.
     pub fn hang_up(&mut self, attempt: TryId, is_amid_request: bool) {
         self.count(if is_amid_request { "sql-cut-off" } else { "sql-hung-up" });
+        self.exposed_repeats.remove(&attempt.request);
         let transcript = self.transcript_mut(attempt);
         let is_implicit = !transcript
             .has(|it| !matches!(it, Step::SetLocal(..) | Step::Write(..) | Step::RaiseCharts(_)));
