@@ -32,7 +32,7 @@ An error that a portal had set aside now carries a permit too.
 
 ## Planted bugs
 
-These hunts ran with [the ambush](../experiments/stored-error-ambush/README.md) applied, on three cores of a busy machine.
+These hunts ran with [the ambush](bugs/W233-repeat-gets-error-out-of-place.md) applied, on three cores of a busy machine.
 
 | Bug | Result |
 |---|---|
