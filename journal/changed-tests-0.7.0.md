@@ -208,3 +208,47 @@ The new order is the projection, then the backup, then the archives. `signal` wa
 The backup needs no position, since it ends at `saved`. For `two`, the narrowest form is to restore without one and verify against `two` itself, beside the present restore that is verified against `three`.
 
 Afterwards the three narrowings of `40003` were made, and the check of excuses reads the log at every commit again. The path that `cuts.rs` lost has not been put back.
+
+## A third reading of changed checks
+
+A tester, a model, that wrote none of them read every check that changed after `4c016af4`, and two earlier changes. It judged them against the manual and the promises.
+It built nothing, so it ran neither the simulator nor the Rust tests. No change hides a loss or a wrong answer. Three are wider than they need be, and one script has lost a case.
+
+| Change | Was the old check wrong? | Is the new one as strict as the promise? | Narrowest form |
+|---|---|---|---|
+| `read-log-refusals`, changed after a failed run | Yes | As strict as P87, but **wider than its cause** | [Below](#a-withheld-results-refusal-check_evidencepy) |
+| `may_be_damaged` in `tests/faults` | Too loose | Stricter. It allows a subset of what it did | A file that is damaged twice is repaired once, so its allowance lasts until a rebuild. Count by file |
+| `_was_mending` in `tests/outside` | Too loose | Stricter. The old rule must hold too | It passes when a sample of damage is missing. Require one, unless the process ended |
+| The faults `excuse` and `excuse-cut-off` | Not a check | Additions | Both accept a torn write, so only `excuses.rs` would notice a needless refusal |
+| `tamper.py`, `test_checker.py`, `cleanups.py` | No | Additions, and one function that moved | Keep |
+| `ruin`, and nine scenarios at the newest version | No | The same fault at version 7, and nine more runs | At 8 it restarts the node, so they do not show a running store that gives up |
+| `test_hidden_rows.py` | It passed on no rows | Stricter | Keep |
+| `cuts.rs` | It had lost a path | Stricter, as the last reading asked | Keep |
+| `excuses.rs`, `expired.rs`, `forks.rs`, `certificates.rs`, `read_log.rs`, `monitored.rs`, `passing_failures.rs`, `unseen-error-is-no-conflict.txt` | No | Additions | `monitored.rs` has no marker that is a keyword, and so missed `'O'Day` |
+| The list of promises | Not a check | P53 keeps its words. P288 gains an exception that the manual has | Keep |
+| The simulator: the horizon binds a result by its first row | Yes, by P28 | Yes. A `REVOKE` still binds by the last row | Keep |
+| The simulator: `is_withheld_late` | Yes, by P290 and P182 | **A little wider.** It takes any error that the tables give, where the manual names those that may quote a row | Name the codes, and time the second from the statement and not from its message |
+| The simulator: `has_lapsed` | Yes, by P7 and P290 | Yes. It needs this try's commit, rows, and a table that the step reads | Time it from the statement too |
+| The simulator: a policy includes its author's zone | Yes. The manual says that a policy works in that zone | Yes, by P182 | Keep |
+| The simulator: `quoted`, and `ROLLBACK TO` after an error | Too loose | Stricter | Keep |
+| The simulator's ambush, late Syncs and stacked savepoints | Not a check | Additions, but for one program | The write that goes on from `YD002` now always shows rows first. Draw it both ways |
+| `check/sql/answers.rs`, from `2a949e50` to `4c016af4` | It did not judge held results, or values in errors | Stricter, but its new rule is **wider than P290** | [Below](#held-results-checksqlanswersrs) |
+| `lock_lease="2s"` in 18 scripts | Yes, for a default of 30 s | As strict. It is the lease that they had, and no limit or assertion moved | Keep |
+| The same in `idle_locks_stall_leader` | Yes | **It has lost a case.** Only the administrator gets the setting, and its holder is a clerk, whose locks no longer expire during its wait | Set the clerk's lease. It passed once in that form |
+| `LEASE_SECONDS` in `tests/faults/timing.py`, unchanged | Now **weaker than P19** | It judges only lockers that took under 1.9 s | Raise it to just under 30 s, with a run to show that it holds |
+
+No script shows that the default lease lasts 30 s. On real processes, a waiter got the row after 30.1 s, and the holder got `40001`.
+
+### A withheld result's refusal (`check_evidence.py`)
+P87 promises that every refusal is recorded, and not that the record has a text. The old check looked for the refusal by its text, so it reported a record as missing that was there.
+The tester staged the case on real processes, with an `AS OF` query whose Sync was held back while the horizon passed it. The client got `YD002` and no row.
+The read log had one read with the text and the position, and one refusal of that session with `YD002` and no text. So nothing is lost, and the manual's new sentence weakens no promise.
+It has one cost. If a session has several reads under way, the records do not say which was withheld, so an auditor must count all of them as seen.
+
+The new check takes each such refusal only once. But it accepts any `YD002` that has one read record, so a query that fails at once and loses its refusal's text would now pass.
+The narrowest form also requires that the request was an `AS OF` read which took at least 995 ms, and that the read's record has its role and projection. The refusal's entry must not be before the read's.
+
+### Held results (`check/sql/answers.rs`)
+No older assertion was removed. Work in parts has a check of its own in place of the one for a transaction that wrote nothing.
+The new rule for held results skips every transaction that alters a table, and so excuses it from other sessions' revokes too. P290 excuses only its own batch's changes.
+It also skips the horizon for a history that names its start. The narrowest form leaves out only the positions that the request itself wrote, and goes by `oldest_named`.
