@@ -38,7 +38,7 @@ use daybook_evidence::read_log::{Name, Packer, Record};
 use daybook_format::{Actor, ClusterVersion, Timestamp};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
-use daybook_runtime::{Instant, random, since_1970, spawn_blocking};
+use daybook_runtime::{Instant, only_when_woken, random, since_1970, spawn_blocking};
 use daybook_store::Reader;
 use tokio::sync::{Notify, watch};
 
@@ -373,11 +373,10 @@ impl ReadLog {
     pub async fn deliver(&self, projection: &Projection, catalogs: &CatalogCache) {
         self.take_custody(projection).await;
         self.commit_inherited(projection).await;
-        tokio::join!(
-            self.keep_renewing(projection, catalogs),
-            self.commit_batches(projection),
-            self.keep_witnessed(projection)
-        );
+        let committing = async {
+            tokio::join!(self.keep_renewing(projection, catalogs), self.commit_batches(projection))
+        };
+        tokio::join!(only_when_woken(committing), self.keep_witnessed(projection));
     }
 
     async fn commit_inherited(&self, projection: &Projection) {

@@ -15,7 +15,7 @@ use daybook_format::witness::{Chunk, FromWitness, ToWitness};
 use daybook_format::{ClusterVersion, KeyRange, LogId, Now, Time};
 use daybook_lock::Mutex;
 use daybook_projection::Projection;
-use daybook_runtime::{Instant, first, timeout_at};
+use daybook_runtime::{Instant, first, timeout_at, yield_now};
 use daybook_store::Reader;
 use daybook_witness::{Agent, BarrierId, Census, Effect, Timing};
 use futures_util::StreamExt;
@@ -210,6 +210,8 @@ impl ReadLog {
                 }
             };
             first(has_ended, has_work).await;
+            // The readers that are ready to run go first, so that one chunk has all of their records.
+            yield_now().await;
         }
     }
 

@@ -1,4 +1,4 @@
-//! How long batches wait, with a witness that answers at once.
+//! How long batches wait, and how records share chunks, with a witness that answers at once.
 
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -12,6 +12,7 @@ use daybook_projection::standalone::Standalone;
 use daybook_read_log::{Allowance, Outlive, ReadLog, Witnesses};
 use daybook_store::Reader;
 use daybook_witness::{Keeper, Promises};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 struct Witness {
@@ -163,4 +164,18 @@ async fn questions_commit_what_waits_and_cut_a_batch_into_few_pieces() {
         sleep(Duration::from_millis(10)).await;
     }
     assert_eq!(node.committed().1, records + 6);
+}
+
+/// On such a runtime, as on a projection's, the task that a reader wakes is the next to run.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn readers_that_are_ready_together_share_their_chunks() {
+    let node = Arc::new(Node::start().await);
+    let (log, before) = (node.log.clone(), node.log.witness_figures().chunks);
+    let readers = async move {
+        let read = |node: Arc<Node>| async move { node.add(Outlive::Disk).await };
+        JoinSet::from_iter((0..40).map(|_| read(node.clone()))).join_all().await;
+    };
+    tokio::spawn(readers).await.unwrap();
+    let chunks = log.witness_figures().chunks - before;
+    assert!(chunks <= 10, "40 records went in {chunks} chunks");
 }

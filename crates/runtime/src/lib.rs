@@ -23,8 +23,8 @@ pub use priority::{give_way, lower_priority, work_for_reports, works_for_reports
 pub use random::{Random, random};
 pub use simulated::{Driven, Simulated};
 pub use task::{
-    Job, JobFailed, block_at_most, block_for, block_on, first, is_parallel, spawn, spawn_blocking,
-    spawn_thread, spawn_yielding, yield_now,
+    Job, JobFailed, block_at_most, block_for, block_on, first, is_parallel, only_when_woken, spawn,
+    spawn_blocking, spawn_thread, spawn_yielding, yield_now,
 };
 pub use time::{
     Elapsed, Instant, since_1970, sleep, sleep_until, timeout, timeout_at, timeout_unboxed,

@@ -6,6 +6,8 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use pin_project_lite::pin_project;
 use tokio::sync::oneshot;
 
@@ -98,6 +100,12 @@ pub fn is_parallel() -> bool {
 /// Lets other tasks run. Outside tokio, its own only asks to be polled again.
 pub async fn yield_now() {
     tokio::task::yield_now().await;
+}
+
+/// For a future that seldom has work, and shares its task with one that often does. The other's wakes
+/// then do not poll it.
+pub async fn only_when_woken<F: Future>(future: F) -> F::Output {
+    FuturesUnordered::from_iter([future]).next().await.expect("the set has one future")
 }
 
 /// The output of whichever ends first, and of `preferred` if both have.

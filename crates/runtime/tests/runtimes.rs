@@ -1,13 +1,14 @@
 //! Both runtimes keep the same promises, and the simulated one keeps them the same way each time.
 
 use std::collections::BTreeSet;
-use std::future::pending;
+use std::future::{pending, poll_fn};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use daybook_runtime::{
-    Elapsed, Instant, JobFailed, Simulated, block_at_most, block_for, block_on, random, sleep,
-    spawn, spawn_blocking, spawn_thread, timeout, yield_now,
+    Elapsed, Instant, JobFailed, Simulated, block_at_most, block_for, block_on, first,
+    only_when_woken, random, sleep, spawn, spawn_blocking, spawn_thread, timeout, yield_now,
 };
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -110,4 +111,26 @@ fn the_end_of_a_run_stops_what_still_waits() {
 #[should_panic = "all wait, and for no timer"]
 fn a_deadlock_is_reported() {
     _ = Simulated::run(1, async { spawn_blocking(|| block_on(pending::<()>())).await });
+}
+
+#[test]
+fn a_future_that_is_polled_only_when_woken_misses_its_neighbour_s_wakes_and_not_its_own() {
+    let polls = Simulated::run(0, async {
+        let ((bell, rung), mut polls) = (oneshot::channel::<()>(), 0);
+        let mut rung = pin!(rung);
+        let quiet = poll_fn(|task| {
+            polls += 1;
+            rung.as_mut().poll(task).map(drop)
+        });
+        let busy = async {
+            for _ in 0..10 {
+                sleep(MOMENT).await;
+            }
+            drop(bell);
+            pending().await
+        };
+        first(only_when_woken(quiet), busy).await;
+        polls
+    });
+    assert_eq!(polls, 2);
 }

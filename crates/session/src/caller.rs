@@ -13,7 +13,7 @@ use daybook_catalog::RoleId;
 use daybook_format::Timestamp;
 use daybook_lock::Mutex;
 use daybook_projection::{ReadAt, ReadError};
-use daybook_runtime::{Instant, Random, first, random, sleep, timeout};
+use daybook_runtime::{Instant, Random, first, random, sleep_until, timeout};
 use daybook_store::{Snapshot, View};
 use daybook_value::interrupt::Interrupt;
 use daybook_value::patience;
@@ -247,25 +247,27 @@ impl Caller {
     }
 
     async fn until_canceled<T>(&self, cancel: Cancel) -> Result<T> {
-        let flag = match cancel {
-            Cancel::Ends => &*self.is_canceled,
-            Cancel::EndsLate => {
-                Box::pin(sleep(CANCEL_GRACE)).await;
-                &*self.is_canceled
-            }
-            Cancel::OnlyOfSession => &self.is_terminated,
+        let (flag, grace_ends) = match cancel {
+            Cancel::Ends => (&*self.is_canceled, None),
+            Cancel::EndsLate => (&*self.is_canceled, Some(Instant::now() + CANCEL_GRACE)),
+            Cancel::OnlyOfSession => (&self.is_terminated, None),
             Cancel::Ignored => return std::future::pending().await,
         };
         loop {
             let notified = self.canceled.notified();
             if flag.load(SeqCst) {
-                return Err(errors::canceled());
+                break;
             }
             notified.await;
             if cancel != Cancel::OnlyOfSession {
-                return Err(errors::canceled());
+                break;
             }
         }
+        // Every lookup waits for its record, so only one that is canceled pays for a timer.
+        if let Some(grace_ends) = grace_ends {
+            sleep_until(grace_ends).await;
+        }
+        Err(errors::canceled())
     }
 }
 

@@ -10,7 +10,7 @@ use daybook_format::protocol::OWN_WAIT_LIMIT;
 use daybook_format::{KeyRange, Label, Position};
 use daybook_projection::{Finish, State, Transaction};
 use daybook_read_log::{keep_making_blocks, wall_clock};
-use daybook_runtime::{Random, block_on, sleep, spawn_blocking};
+use daybook_runtime::{Random, block_on, only_when_woken, sleep, spawn_blocking};
 use daybook_store::Reader;
 use daybook_value::{Result, SqlError};
 use daybook_write::{commit_error, read_error, write_error};
@@ -68,15 +68,10 @@ impl Engine {
                 tokio::join!(blocks, retention, leftovers, sweeps);
             }
         };
-        tokio::join!(
-            read_log,
-            for_cluster,
-            lockouts,
-            pins,
-            self.keep_advisory_locks(),
-            self.guard_disk(),
-            self.tend_spill_files()
-        );
+        let (locks, disk, spill_files) =
+            (self.keep_advisory_locks(), self.guard_disk(), self.tend_spill_files());
+        let chores = async { tokio::join!(for_cluster, lockouts, pins, locks, disk, spill_files) };
+        tokio::join!(read_log, only_when_woken(chores));
     }
 
     /// Takes back the room that statements have spilled to, if the disk comes to need it.

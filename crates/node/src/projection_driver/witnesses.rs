@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use daybook_cluster::{Lane, Network, Peer};
+use daybook_cluster::{Dispatch, Lane, Network, Peer};
 use daybook_format::LogId;
 use daybook_format::protocol::ToLog;
 use daybook_format::witness::ToWitness;
@@ -25,6 +25,6 @@ impl Witnesses for Link {
     }
 
     fn send(&self, to: LogId, message: ToWitness) {
-        self.network.send(Peer::Log(to), Lane::Main, &ToLog::Witness(message));
+        Dispatch::new(&self.network).send(Peer::Log(to), Lane::Main, &ToLog::Witness(message));
     }
 }

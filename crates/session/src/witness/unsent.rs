@@ -161,9 +161,11 @@ impl Caller {
         cancel: Cancel,
     ) -> Result<()> {
         // A sound disk gets its moment, even if nothing is left of the limit.
-        let soon = self.read_log().is_soon_safe(ticket, outlive);
-        if self.wait_for((Cause::SelfTimed, Cancel::Ignored), soon).await? {
-            return Ok(());
+        if outlive != Outlive::Disk {
+            let soon = self.read_log().is_soon_safe(ticket, outlive);
+            if self.wait_for((Cause::SelfTimed, Cancel::Ignored), soon).await? {
+                return Ok(());
+            }
         }
         self.wait_for((Cause::Record, cancel), self.read_log().wait_until_safe(ticket, outlive))
             .await
