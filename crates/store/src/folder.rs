@@ -91,6 +91,8 @@ pub struct Folder {
     /// Locked while a file is removed, so that nobody starts to hold it meanwhile.
     held: Mutex<BTreeMap<FileId, Weak<StoredFile>>>,
     litter: Mutex<Vec<Litter>>,
+    /// Swept files that may still have pages in `cache`. One pass over it serves them all.
+    swept: Mutex<BTreeSet<FileId>>,
     handles: PromptCache<FileId, Arc<dyn File>>,
     pub cache: PageCache,
     /// The times of some entries, for finding a position by its time.
@@ -146,6 +148,7 @@ impl Folder {
             had_aside: had_aside.into(),
             held: Mutex::default(),
             litter: Mutex::new(litter),
+            swept: Mutex::default(),
             handles: PromptCache::new(options.max_open_files, options.max_open_files, UnitWeighter),
             cache: PageCache::new(options.cache_bytes - options.kept_index_bytes()),
             times: PromptCache::new(
@@ -217,7 +220,11 @@ impl Folder {
     pub fn sweep(&self) -> Result<bool> {
         self.check_writable()?;
         loop {
-            let Some(litter) = self.litter.lock().pop() else { return Ok(false) };
+            let Some(litter) = self.litter.lock().pop() else {
+                let swept = std::mem::take(&mut *self.swept.lock());
+                self.cache.forget(&swept);
+                return Ok(false);
+            };
             let mut held = self.held.lock();
             let removed = match &litter {
                 Litter::Unfinished(name) => remove(&*self.disk, name),
@@ -228,6 +235,7 @@ impl Folder {
                 }
                 Litter::Finished(id) => {
                     held.remove(id);
+                    self.swept.lock().insert(*id);
                     self.remove_now(*id)
                 }
             };

@@ -35,9 +35,18 @@ impl<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone> PromptCache<K, V, W> {
         });
     }
 
-    /// This alone waits.
+    /// This waits.
     pub fn remove(&self, key: &K) {
         self.0.remove(key);
+    }
+
+    /// This waits too, and looks at every key.
+    pub fn remove_all(&self, is_unwanted: impl Fn(&K) -> bool) {
+        self.0.retain(|key, _| !is_unwanted(key));
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.0.weight()
     }
 }
 

@@ -38,6 +38,8 @@ pub enum Progress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     pub tail_bytes: u64,
+    /// The parts of files that are in its cache.
+    pub cached_bytes: u64,
     pub runs: u64,
     pub files: u64,
     pub disk_bytes: u64,
@@ -423,6 +425,7 @@ impl Store {
         let files = layout.files();
         Stats {
             tail_bytes: self.0.tail_bytes() as u64,
+            cached_bytes: self.0.folder.cache.bytes(),
             runs: layout.runs.len() as u64,
             files: files.len() as u64,
             disk_bytes: files.values().map(|stored| stored.file.bytes).sum(),

@@ -1,5 +1,6 @@
 //! The checked parts of tables that are kept in memory: roots, index and filter pages, and blocks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,6 +67,18 @@ impl PageCache {
 
     pub fn insert(&self, file: FileId, extent: Extent, page: Page) {
         uncharged(|| self.pages.insert((file, extent.start), page));
+    }
+
+    /// Drops the pages of files that are gone. They would otherwise stay until the cache is full, however
+    /// small the store is.
+    pub fn forget(&self, files: &BTreeSet<FileId>) {
+        if !files.is_empty() {
+            self.pages.remove_all(|(file, _)| files.contains(file));
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.pages.weight()
     }
 
     /// Notes that a block was missed, and says whether it was so a short while ago too.

@@ -83,6 +83,21 @@ fn rewriting_everything_needs_little_spare_disk() {
     assert!(node.disk.used_bytes() > before / 4, "the output alone should overfill the spare room");
 }
 
+#[test]
+fn the_cache_does_not_grow_while_the_same_rows_are_rewritten() {
+    let (mut node, mut model) = (Node::with(1, Options::default()), Model::new(1));
+    let cached = Vec::from_iter((0..10).map(|round| {
+        write(&mut model, if round == 0 { Op::Insert } else { Op::Update }, 0..2000, |_| 100);
+        model.move_horizon(model.last().tip.position);
+        settle_at_once(&mut node, &mut model);
+        assert_eq!(node.store.stats().cleaned, model.last().horizon);
+        let rows = node.store.view().latest();
+        (0..2000).for_each(|number| assert!(rows.get(&key_of(1, number)).unwrap().is_some()));
+        node.store.stats().cached_bytes
+    }));
+    assert!(cached.iter().all(|bytes| (200_000..cached[0] * 3 / 2).contains(bytes)), "{cached:?}");
+}
+
 /// 20,000 rows in one run, in a store that cleans up only when that pays. Row `n` has `size(n)` bytes.
 fn old_store(seed: u64, size: impl Fn(u32) -> usize) -> (Node, Model) {
     let options = Options { free_cleanup_bytes: 0, ..Options::default() };
