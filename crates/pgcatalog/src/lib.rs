@@ -27,6 +27,7 @@ use daybook_value::{Result, Value};
 pub use crate::dump::Dump;
 use crate::functions::FUNCTIONS;
 pub use crate::names::{Names, classes_of};
+pub use crate::objects::Sought;
 pub use crate::sequences::Sequence;
 use crate::tables::TABLES;
 
@@ -58,6 +59,7 @@ impl Extensions for PgCatalog {
             parameters: Vec::new(),
             columns: columns.collect(),
             ordered_by: &[],
+            keys: &table.keys,
         })
     }
 
@@ -106,8 +108,10 @@ pub struct Listing<'a> {
     pub server: Option<&'a dyn Server>,
     /// Set for pg_dump.
     pub dump: Option<Dump>,
-    /// The only value that is wanted in a table's first column, if there is one.
-    pub sought: Option<i64>,
+    /// Set if only the rows of one class or type are wanted.
+    pub sought: Option<Sought<'a>>,
+    /// What the statement wants of the table that is being listed.
+    pub bounds: Option<&'a Bounds>,
 }
 
 /// A definition may name whatever its server has, so it can be worked out only with that.
@@ -133,9 +137,12 @@ impl Host for Listing<'_> {
         bounds: &Bounds,
         emit: &mut dyn FnMut(&[Value]) -> Result<bool>,
     ) -> Result<()> {
-        let (least, greatest) = bounds.of(0).into_inner();
-        let listing = Self { sought: (least == greatest).then_some(least), ..*self };
-        for row in TABLES[(id - FIRST_ID) as usize].rows(listing)? {
+        let table = &TABLES[(id - FIRST_ID) as usize];
+        if table.keys.iter().any(|&key| bounds.of(key).is_empty()) {
+            return Ok(());
+        }
+        let listing = Listing { sought: table.sought(bounds), bounds: Some(bounds), ..*self };
+        for row in table.rows(listing)? {
             if !emit(&row)? {
                 break;
             }

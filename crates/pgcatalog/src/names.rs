@@ -24,7 +24,16 @@ pub struct Names {
 impl Names {
     fn listing(&self) -> Listing<'_> {
         let Self { catalog, today, role, path } = self;
-        Listing { catalog, today, role: *role, path, server: None, dump: None, sought: None }
+        Listing {
+            catalog,
+            today,
+            role: *role,
+            path,
+            server: None,
+            dump: None,
+            sought: None,
+            bounds: None,
+        }
     }
 }
 

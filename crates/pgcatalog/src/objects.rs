@@ -16,6 +16,13 @@ use crate::Listing;
 
 pub type Oid = i64;
 
+/// The one class or type that a question is about.
+#[derive(Clone, Copy)]
+pub enum Sought<'a> {
+    Oid(Oid),
+    Named(&'a str),
+}
+
 /// The catalogs that list each kind of object.
 pub mod class {
     use super::Oid;
@@ -150,18 +157,26 @@ impl<'a> Listing<'a> {
         self.catalog.relations().filter(move |relation| self.sees(relation.id()))
     }
 
-    /// Those that may have the class that is sought. pg_dump asks once for each index and sequence.
+    /// Those that may have the class that is sought, in order of creation.
     pub(crate) fn sought_relations(self) -> impl Iterator<Item = &'a Relation> {
-        let has = |relation: &Relation, space| {
-            let counts = |column: &Column| column.identity.is_some_and(|it| it.counter == space);
-            relation.id() == space
-                || relation.as_table().is_some_and(|table| {
-                    table.places_of(space).is_some() || table.columns.iter().any(counts)
-                })
-        };
-        self.catalog.relations().filter(move |relation| {
-            self.sought.is_none_or(|oid| has(relation, space_of(oid))) && self.sees(relation.id())
-        })
+        let catalog = self.catalog;
+        let ids: Option<BTreeSet<_>> = self.sought.map(|sought| match sought {
+            Sought::Oid(oid) => {
+                let holders = catalog.tables_holding(space_of(oid));
+                holders.map(|table| table.id).chain([space_of(oid)]).collect()
+            }
+            Sought::Named(name) => {
+                let holders = catalog.tables_with_part(name).map(|table| table.id);
+                holders.chain(catalog.relations_called(name).map(Relation::id)).collect()
+            }
+        });
+        let all = ids.is_none().then(|| catalog.relations()).into_iter().flatten();
+        let found = ids.into_iter().flatten().filter_map(|id| catalog.relation_by_id(id));
+        all.chain(found).filter(move |relation| self.sees(relation.id()))
+    }
+
+    pub(crate) fn sought_tables(self) -> impl Iterator<Item = &'a Table> {
+        self.sought_relations().filter_map(|relation| Some(&**relation.as_table()?))
     }
 
     pub(crate) fn tables(self) -> impl Iterator<Item = &'a Table> {
@@ -169,7 +184,7 @@ impl<'a> Listing<'a> {
     }
 
     pub(crate) fn views(self) -> impl Iterator<Item = &'a View> {
-        self.relations().filter_map(|relation| Some(&**relation.as_view()?))
+        self.catalog.views().filter(move |view| self.sees(view.id)).map(|view| &**view)
     }
 
     /// The table or view that has this OID, or whose key or constraint does.
@@ -219,7 +234,9 @@ impl<'a> Listing<'a> {
 
     pub(crate) fn index(self, oid: Oid) -> Option<(&'a Table, Cow<'a, Index>)> {
         let space = space_of(oid);
-        let table = self.catalog.tables().find(|table| table.places_of(space).is_some())?;
+        let mut tables =
+            self.catalog.table_by_id(space).into_iter().chain(self.catalog.tables_holding(space));
+        let table = tables.find(|table| table.places_of(space).is_some())?;
         let index = begun_indexes(table).find(|index| index_oid(table.id, index.space) == oid)?;
         self.sees(table.id).then_some((table, index))
     }

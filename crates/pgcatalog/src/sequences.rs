@@ -6,8 +6,8 @@ use daybook_catalog::{Column, Identity, Privileges, Relation, Table};
 use daybook_format::Space;
 use daybook_value::{Result, SqlError, SqlState, Type};
 
-use crate::Listing;
 use crate::objects::{Oid, oid_of};
+use crate::{Listing, Sought};
 
 pub struct Sequence<'a> {
     /// A counter's changes with a restart.
@@ -86,7 +86,7 @@ impl<'a> Listing<'a> {
     }
 
     fn find_sequence(self, oid: Oid) -> Option<Sequence<'a>> {
-        let holders = Self { sought: Some(oid), ..self }.sought_relations();
+        let holders = Self { sought: Some(Sought::Oid(oid)), ..self }.sought_relations();
         holders.flat_map(sequences).find(|it| it.oid == oid)
     }
 

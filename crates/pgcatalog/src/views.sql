@@ -21,7 +21,7 @@ FROM pg_views WHERE false;
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT pg_schema_name(t.relnamespace) AS schemaname, t.relname AS tablename, i.relname AS indexname,
        NULL::name AS tablespace, pg_get_indexdef(i.oid) AS indexdef
-FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
+FROM pg_class t JOIN pg_index ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 
 CREATE VIEW pg_catalog.pg_statio_all_tables AS
 SELECT oid AS relid, pg_schema_name(relnamespace) AS schemaname,
@@ -40,7 +40,7 @@ FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid;
 CREATE VIEW pg_catalog.pg_stat_user_indexes AS
 SELECT indrelid AS relid, indexrelid, pg_schema_name(t.relnamespace) AS schemaname, t.relname,
        i.relname AS indexrelname
-FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
+FROM pg_class t JOIN pg_index ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,
@@ -98,19 +98,19 @@ SELECT current_database() AS table_catalog, pg_schema_name(relnamespace) AS tabl
        CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
        CASE WHEN attgenerated <> '' THEN adbin END AS generation_expression,
        CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable,
-       (pg_identity_of(c.oid, attname))[1] AS identity_start,
-       (pg_identity_of(c.oid, attname))[2] AS identity_increment,
-       (pg_identity_of(c.oid, attname))[3] AS identity_maximum,
-       (pg_identity_of(c.oid, attname))[4] AS identity_minimum, 'NO' AS identity_cycle
-FROM pg_class c
-JOIN (SELECT attrelid, attname, attnum, attidentity, attgenerated, attnotnull OR typnotnull AS attnotnull,
+       (pg_identity_of(attrelid, attname))[1] AS identity_start,
+       (pg_identity_of(attrelid, attname))[2] AS identity_increment,
+       (pg_identity_of(attrelid, attname))[3] AS identity_maximum,
+       (pg_identity_of(attrelid, attname))[4] AS identity_minimum, 'NO' AS identity_cycle
+FROM (SELECT relnamespace, relname, relkind, attrelid, attname, attnum, attidentity, attgenerated,
+             attnotnull OR typnotnull AS attnotnull,
              CASE typtype WHEN 'd' THEN typbasetype ELSE atttypid END AS atttypid,
              greatest(atttypmod, typtypmod) AS atttypmod,
              CASE typtype WHEN 'd' THEN typname END AS domain_name
-      FROM pg_attribute JOIN pg_type d ON d.oid = atttypid) a ON attrelid = c.oid
+      FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_type d ON d.oid = atttypid) a
 JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v') AND has_column_privilege(c.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES');
+WHERE relkind IN ('r', 'v') AND has_column_privilege(attrelid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
@@ -123,7 +123,7 @@ SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS
        CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END AS is_deferrable,
        CASE WHEN condeferred THEN 'YES' ELSE 'NO' END AS initially_deferred,
        CASE WHEN convalidated OR contype IN ('c', 'f') THEN 'YES' ELSE 'NO' END AS enforced
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
+FROM pg_class c JOIN pg_constraint ON c.oid = conrelid;
 
 CREATE VIEW information_schema.check_constraints AS
 SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS constraint_schema,
@@ -138,8 +138,8 @@ SELECT current_database() AS constraint_catalog, pg_schema_name(connamespace) AS
        array_position(conkey, attnum) AS ordinal_position,
        CASE contype WHEN 'f' THEN array_position(conkey, attnum)
        END AS position_in_unique_constraint
-FROM pg_constraint
-JOIN pg_class c ON c.oid = conrelid
+FROM pg_class c
+JOIN pg_constraint ON c.oid = conrelid
 JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 WHERE contype IN ('p', 'u', 'f');
 

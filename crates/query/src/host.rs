@@ -19,13 +19,16 @@ pub struct VirtualTable {
     pub columns: Vec<(String, Type)>,
     /// The rows come sorted by these integer columns. The first is a position in the log.
     pub ordered_by: &'static [usize],
+    /// Given one value for any of these columns, the host finds its few rows without making the rest.
+    pub keys: &'static [usize],
 }
 
-/// What a statement's conditions allow in a virtual table's `bigint`, `oid` and `timestamptz`
-/// columns. Times are in microseconds since 1970.
+/// What a statement's conditions allow in a virtual table's `smallint`, `bigint`, `oid` and
+/// `timestamptz` columns, and in its keys. Times are in microseconds since 1970.
 #[derive(Clone, Debug, Default)]
 pub struct Bounds {
     pub(crate) ranges: Vec<(usize, RangeInclusive<i64>)>,
+    pub(crate) names: Vec<(usize, Value)>,
     pub(crate) unused: Vec<usize>,
 }
 
@@ -36,6 +39,11 @@ impl Bounds {
     /// False if the statement never looks at the column, which the host may then leave NULL.
     pub fn uses(&self, column: usize) -> bool {
         !self.unused.contains(&column)
+    }
+
+    /// The only text that is wanted in one of the table's keys.
+    pub fn name(&self, column: usize) -> Option<&str> {
+        self.names.iter().find(|(bounded, _)| *bounded == column)?.1.as_str()
     }
 
     pub fn of(&self, column: usize) -> RangeInclusive<i64> {

@@ -78,6 +78,7 @@ impl Extensions for SystemNames {
             id,
             parameters,
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
+            keys: &[],
             ordered_by: match table.columns {
                 [("position", _), ("n", _), ..] => &[0, 1],
                 [("position", _), ..] => &[0],

@@ -122,7 +122,7 @@ impl Extensions for ReadLogNames {
         };
         let columns = columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect();
         let parameters = vec![Type::Text; args.unwrap_or(0)];
-        Some(VirtualTable { id, parameters, columns, ordered_by: &[] })
+        Some(VirtualTable { id, parameters, columns, ordered_by: &[], keys: &[] })
     }
 
     fn function(&self, _: Option<&str>, _: &str, _: usize) -> Option<HostFunction> {

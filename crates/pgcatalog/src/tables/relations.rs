@@ -1,9 +1,10 @@
 //! Tables, views and indexes, with their columns and constraints.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use daybook_catalog::{Column, Constraint as KeyKind, Index, Relation, Table, Timing, UserType};
-use daybook_query::{ast, identifier, is_value_word, parse_expr};
+use daybook_query::{Bounds, ast, identifier, is_value_word, parse_expr};
 use daybook_value::{Result, Value};
 
 use super::types::{DEFAULT_OPCLASS, collation, storage};
@@ -16,13 +17,13 @@ use crate::objects::{
 };
 use crate::sequences::sequences;
 use crate::user_types::{domain_checks, type_oid};
-use crate::{Listing, Sequence};
+use crate::{Listing, Sequence, Sought};
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_class",
         oid: class::RELATION,
-        columns: "oid oid, relname name, relnamespace oid, reltype oid = 0,
+        columns: "oid oid key, relname name key, relnamespace oid, reltype oid = 0,
             reloftype oid = 0, relowner oid, relam oid, reltablespace oid = 0, relpages int4 = 0,
             reltuples float4 = -1, reltoastrelid oid = 0, relhasindex bool, relisshared bool = f,
             relpersistence char = p, relkind char, relnatts int2, relchecks int2,
@@ -36,7 +37,7 @@ pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_attribute",
         oid: 1249,
-        columns: "attrelid oid, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
+        columns: "attrelid oid key, attname name, atttypid oid, attstattarget int4 = -1, attlen int2,
             attnum int2, attndims int4, atttypmod int4, attstorage char, attcompression char =,
             attnotnull bool, atthasdef bool, atthasmissing bool = f, attidentity char,
             attgenerated char, attisdropped bool, attislocal bool = t, attinhcount int4 = 0,
@@ -49,13 +50,13 @@ pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_attrdef",
         oid: class::DEFAULT,
-        columns: "adrelid oid, adnum int2, adbin text; oid oid",
+        columns: "adrelid oid key, adnum int2, adbin text; oid oid",
         rows: defaults,
     },
     Declaration {
         name: "pg_index",
         oid: 2610,
-        columns: "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
+        columns: "indexrelid oid key, indrelid oid key, indnatts int2, indnkeyatts int2, indisunique bool,
             indnullsnotdistinct bool = f, indisprimary bool, indisexclusion bool = f,
             indimmediate bool = t, indisclustered bool = f, indisvalid bool, indisready bool = t,
             indislive bool = t, indisreplident bool = f, indkey int2vector, indcollation oid[],
@@ -63,13 +64,13 @@ pub(super) const TABLES: &[Declaration] = &[
         rows: |listing| {
             let of =
                 |table| begun_indexes(table).map(move |index| index_row(listing, table, &index));
-            rows(listing.tables().flat_map(of).collect::<Result<Vec<_>>>()?)
+            rows(listing.sought_tables().flat_map(of).collect::<Result<Vec<_>>>()?)
         },
     },
     Declaration {
         name: "pg_constraint",
         oid: class::CONSTRAINT,
-        columns: "oid oid, conrelid oid, convalidated bool, condeferrable bool, condeferred bool,
+        columns: "oid oid, conrelid oid key, convalidated bool, condeferrable bool, condeferred bool,
             conname name, connamespace oid, contype char, contypid oid,
             conindid oid, conparentid oid = 0, conislocal bool = t, coninhcount int4 = 0,
             connoinherit bool = f, conkey int2[], conbin text, confrelid oid, confupdtype char,
@@ -77,17 +78,19 @@ pub(super) const TABLES: &[Declaration] = &[
         rows: |listing| {
             // pg_dump asks for each definition by itself, so one that it leaves out must not stop it here.
             let listing = Listing { dump: None, ..listing };
-            let of_tables = listing.tables().flat_map(move |table| {
+            let of_tables = listing.sought_tables().flat_map(move |table| {
                 listing.constraints(table).map(move |found| constraint_row(listing, table, found))
             });
-            let of_domains = listing.types().flat_map(move |it| domain_rows(listing, it));
+            let has_domains = matches!(listing.sought, None | Some(Sought::Oid(0)));
+            let domains = has_domains.then(|| listing.types()).into_iter().flatten();
+            let of_domains = domains.flat_map(move |it| domain_rows(listing, it));
             rows(of_tables.chain(of_domains).collect::<Result<Vec<_>>>()?)
         },
     },
     Declaration {
         name: "pg_sequence",
         oid: 2224,
-        columns: "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
+        columns: "seqrelid oid key, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8,
             seqmin int8, seqcache int8 = 1, seqcycle bool = f",
         rows: |listing| rows(listing.sought_relations().flat_map(sequences).map(sequence_row)),
     },
@@ -222,10 +225,22 @@ fn dropped_row(relation: Oid, number: i64) -> Row {
 }
 
 fn defaults(listing: Listing<'_>) -> Rows<'_> {
-    let all = listing.defaults().map(|(oid, table, column)| {
-        let text = definitions::default(listing, table, column)?;
-        Ok(row![oid_of(table.id), attnum(column), text, oid])
-    });
+    const NUMBER_COLUMN: usize = 1;
+    const OID_COLUMN: usize = 3;
+    let numbers = listing.bounds.map_or(Bounds::ALL, |bounds| bounds.of(NUMBER_COLUMN));
+    // Their OIDs are counted over all tables, and are seldom asked for.
+    let is_numbered = listing.bounds.is_none_or(|bounds| bounds.uses(OID_COLUMN));
+    let numbered = is_numbered.then(|| listing.defaults()).into_iter().flatten();
+    let oids = BTreeMap::from_iter(numbered.map(|(oid, table, it)| ((table.id, it.cell), oid)));
+    let columns =
+        listing.sought_tables().flat_map(|it| it.columns.iter().map(move |own| (it, own)));
+    let all = columns.filter(|(_, it)| has_default(it) && numbers.contains(&attnum(it))).map(
+        |(table, column)| {
+            let oid = oids.get(&(table.id, column.cell)).copied();
+            let text = definitions::default(listing, table, column)?;
+            Ok(row![oid_of(table.id), attnum(column), text, oid])
+        },
+    );
     rows(all.collect::<Result<Vec<_>>>()?)
 }
 

@@ -5,17 +5,17 @@ use daybook_format::Space;
 use daybook_value::{Result, Type, Value};
 
 use super::{Declaration, Row, Rows, row, rows, single};
-use crate::Listing;
 use crate::definitions::domain_default;
 use crate::objects::{LABEL, Oid, oid_of, role_oid};
 use crate::procedures::{ARRAY_IN, receiver};
 use crate::user_types::type_oid;
+use crate::{Listing, Sought};
 
 pub(super) const TABLES: &[Declaration] = &[
     Declaration {
         name: "pg_type",
         oid: 1247,
-        columns: "oid oid, typname name, typnamespace oid, typowner oid, typlen int2,
+        columns: "oid oid key, typname name, typnamespace oid, typowner oid, typlen int2,
             typbyval bool, typtype char, typcategory char, typispreferred bool,
             typisdefined bool = t, typdelim char, typrelid oid = 0, typelem oid, typarray oid,
             typinput regproc, typstorage char, typnotnull bool, typbasetype oid, typtypmod int4,
@@ -87,9 +87,15 @@ pub(super) fn storage(ty: Type) -> &'static str {
 fn types(listing: Listing<'_>) -> Rows<'_> {
     let built_in =
         |ty: Type| [row![ty.oid(), ty.catalog_name(), 11, 10], nature(ty, None, None)].concat();
-    let own = listing.types().map(|defined| user_rows(listing, defined));
+    let sought = if let Some(Sought::Oid(oid)) = listing.sought { Some(oid) } else { None };
+    let defined = match sought {
+        Some(oid) => Vec::from_iter(listing.user_type(oid)),
+        None => listing.types().collect(),
+    };
+    let own = defined.into_iter().map(|defined| user_rows(listing, defined));
     let own = own.collect::<Result<Vec<_>>>()?.concat();
-    rows(Type::all().chain([Type::INT2VECTOR]).map(built_in).chain(own))
+    let is_wanted = move |ty: &Type| sought.is_none_or(|oid| oid == Oid::from(ty.oid()));
+    rows(Type::all().chain([Type::INT2VECTOR]).filter(is_wanted).map(built_in).chain(own))
 }
 
 fn user_rows(listing: Listing, defined: &UserType) -> Result<Vec<Row>> {

@@ -214,9 +214,8 @@ pub(super) fn generate(
             })
         }
         Source::Virtual { table, written, zone, .. } => {
-            let (mut args, ranges) =
-                (Expr::eval_all(args, row, env)?, integer_bounds(bounds, row, env)?);
-            let bounds = Bounds { ranges, unused: unused.to_vec() };
+            let mut args = Expr::eval_all(args, row, env)?;
+            let bounds = Bounds { unused: unused.to_vec(), ..bounds_now(bounds, row, env)? };
             args.extend(written.iter().cloned());
             let mut flow = Ok(());
             let emit = &mut |values: &[Value]| {
@@ -261,11 +260,7 @@ fn side_by_side(
     }
 }
 
-fn integer_bounds(
-    bounds: &[(usize, Comparison, Expr)],
-    row: &Row,
-    env: &Env,
-) -> Result<Vec<(usize, RangeInclusive<i64>)>> {
+fn bounds_now(bounds: &[(usize, Comparison, Expr)], row: &Row, env: &Env) -> Result<Bounds> {
     let range = |op: Comparison, value: Value| {
         let value = match value {
             Value::Int(value) => value,
@@ -282,8 +277,12 @@ fn integer_bounds(
         }
         low..=high
     };
-    let each = bounds
-        .iter()
-        .map(|(column, op, value)| Ok((*column, range(*op, value.eval_or_failed(row, env)?))));
-    each.collect()
+    let mut all = Bounds::default();
+    for &(column, op, ref value) in bounds {
+        match value.eval_or_failed(row, env)? {
+            name @ Value::Text(_) if op == Comparison::Eq => all.names.push((column, name)),
+            value => all.ranges.push((column, range(op, value))),
+        }
+    }
+    Ok(all)
 }

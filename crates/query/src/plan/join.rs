@@ -11,7 +11,7 @@ use super::sound::sound_in;
 use super::{JoinStep, Method, Op, Planner, Step, Wanted, cost};
 use crate::exec::Decoder;
 use crate::expr::slots_of;
-use crate::tree::{Join, JoinKind, Member, Node, SortKey};
+use crate::tree::{Generator, Join, JoinKind, Member, Node, SortKey, Source};
 use crate::{Comparison, Expr, Slot, Slots};
 
 /// A join that seems to cost more than this is worth sampling its tables for.
@@ -24,6 +24,16 @@ impl Member {
     fn draws(&self) -> bool {
         self.node.draws() || self.on.iter().any(Expr::is_volatile)
     }
+}
+
+/// Whether it joins a system table that has keys to another. If it were run for each outer row, it
+/// might seem cheap for finding one by its key, and yet list the other every time.
+fn joins_catalogs(node: &Node) -> bool {
+    let tables = Vec::from_iter(node.nodes().filter_map(|node| match node {
+        Node::Generate(Generator { source: Source::Virtual { table, .. }, .. }) => Some(table),
+        _ => None,
+    }));
+    tables.len() > 1 && tables.iter().any(|table| !table.keys.is_empty())
 }
 
 impl Planner<'_> {
@@ -171,7 +181,11 @@ impl Planner<'_> {
         let is_key =
             |edge: &&Edge| edge.members.last() == Some(&index) && is_key_of(&edge.condition, &own);
         let keys: Vec<_> = edges.iter().filter(is_key).collect();
-        if self.is_second_try || keys.is_empty() || matches!(node, Node::Scan(_)) {
+        if self.is_second_try
+            || keys.is_empty()
+            || matches!(node, Node::Scan(_))
+            || joins_catalogs(node)
+        {
             return Ok(None);
         }
         wanted.filter.extend(keys.iter().map(|edge| edge.condition.clone()));

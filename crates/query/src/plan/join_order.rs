@@ -109,6 +109,8 @@ struct Progress {
     leading: Vec<Slot>,
     /// They cannot give more than one row.
     is_single: bool,
+    /// They start from a system table that is found by a key.
+    is_sought: bool,
 }
 
 /// An equality between the outer rows and the member being added.
@@ -199,6 +201,7 @@ impl Graph {
             rows: 1.0,
             leading,
             is_single: true,
+            is_sought: self.relations[first].alone.is_sought(),
         };
         let mut next = Some(self.turn(&progress, first));
         while let Some(choice) = next {
@@ -245,7 +248,8 @@ impl Graph {
 
         let others =
             (0..conditions.len()).filter(|place| keys.iter().all(|key| key.place != *place));
-        let fan_out = self.fan_out(relation, &keys);
+        let sought = relation.driven_after(progress).filter(|step| step.is_sought());
+        let fan_out = sought.map_or_else(|| self.fan_out(relation, &keys), |step| step.rows);
         let matches =
             fan_out * others.map(|place| selectivity(&conditions[place])).product::<f64>();
         let kept = match relation.kind {
@@ -312,6 +316,14 @@ impl Graph {
 }
 
 impl Relation {
+    /// Its steps for each row so far, if they may be used and save much.
+    fn driven_after(&self, progress: &Progress) -> Option<&Step> {
+        let (step, after) = self.driven.as_ref()?;
+        // The sizes of system tables are guesses, and finding all their rows costs thrice a listing.
+        let has_few = progress.is_sought || !step.is_sought();
+        (step.cost < self.alone.cost / 2.0 && progress.has(after) && has_few).then_some(step)
+    }
+
     fn is_single(&self) -> bool {
         self.node.nodes().all(|node| matches!(node, Node::Join(_) | Node::Compute { .. }))
     }
@@ -357,10 +369,7 @@ fn access(
         }
         options.push(hash);
     }
-    if let Some((step, _)) = relation
-        .driven
-        .as_ref()
-        .filter(|(step, after)| step.cost < alone.cost / 2.0 && progress.has(after))
+    if let Some(step) = relation.driven_after(progress)
         && Rewrite::DrivenMember.is_on()
     {
         options.push((Access::Driven, Vec::new(), outer_rows * (step.cost + cost::SEEK)));

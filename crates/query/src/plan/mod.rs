@@ -37,7 +37,26 @@ use crate::expr::slots_of;
 use crate::tree::{
     AggregateCall, Branch, Generator, Grouping, Node, SortKey, Source, Twin, Window,
 };
-use crate::{Env, Expr, Rewrite, Slot, Slots, with_stack};
+use crate::{Comparison, Env, Expr, Rewrite, Slot, Slots, VirtualTable, with_stack};
+
+/// Guesses for a system table, whole and by a key, before any condition. True sizes would let
+/// `EXPLAIN` count objects that its role does not see.
+const LISTED_ROWS: f64 = 1000.0;
+const SOUGHT_ROWS: f64 = 40.0;
+
+/// Whether the bounds give one value for any of the table's keys.
+fn is_sought(table: &VirtualTable, bounds: &[(usize, Comparison, Expr)]) -> bool {
+    bounds.iter().any(|(column, op, _)| *op == Comparison::Eq && table.keys.contains(column))
+}
+
+impl Generator {
+    fn keyed_table(&self) -> Option<&VirtualTable> {
+        match &self.source {
+            Source::Virtual { table, .. } if !table.keys.is_empty() => Some(table),
+            _ => None,
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Planner<'a> {
@@ -183,14 +202,16 @@ impl<'a> Planner<'a> {
                 for (column, (&slot, (_, ty))) in
                     generator.slots.iter().zip(&table.columns).enumerate()
                 {
-                    if ![Type::Int8, Type::Oid, Type::TIMESTAMPTZ].contains(ty) {
+                    let is_number =
+                        [Type::Int2, Type::Int8, Type::Oid, Type::TIMESTAMPTZ].contains(ty);
+                    if !is_number && !table.keys.contains(&column) {
                         continue;
                     }
                     let found =
                         filter.iter().filter_map(|condition| path::bound_on(slot, condition, &own));
                     bounds.extend(found.map(|(op, value)| (column, op, value.clone())));
                 }
-                1000.0
+                if is_sought(table, &bounds) { SOUGHT_ROWS } else { LISTED_ROWS }
             }
             (_, [from, to])
                 if let (Some(Value::Int(from)), Some(Value::Int(to))) =
@@ -200,7 +221,10 @@ impl<'a> Planner<'a> {
             }
             _ => 10.0,
         };
-        let step = Step::new(Op::Generate { generator, bounds, unused }, rows, rows * cost::ROW);
+        // A table with keys makes each of its rows from a definition.
+        let is_made = generator.keyed_table().is_some_and(|table| !is_sought(table, &bounds));
+        let cost = rows * if is_made { cost::GET } else { cost::ROW };
+        let step = Step::new(Op::Generate { generator, bounds, unused }, rows, cost);
         Ok(Step { order, ..step }.filtered(filter))
     }
 

@@ -306,6 +306,17 @@ impl Step {
         }
     }
 
+    /// Whether its rows start from a system table that is found by a key.
+    pub(super) fn is_sought(&self) -> bool {
+        match self.source() {
+            Op::Generate { generator, bounds, .. } => {
+                generator.keyed_table().is_some_and(|table| super::is_sought(table, bounds))
+            }
+            Op::Join(join) => join.outer.is_sought(),
+            _ => false,
+        }
+    }
+
     /// Whether it is likely to read few rows, however large the tables are.
     pub fn is_short(&self) -> bool {
         match self.source() {

@@ -91,7 +91,7 @@ struct Log(AtomicI64);
 impl Extensions for Log {
     fn table(&self, _: Option<&str>, _: &str, _: Option<usize>) -> Option<VirtualTable> {
         let columns = ["position", "tenth"].map(|name| (name.to_owned(), Type::Int8)).into();
-        Some(VirtualTable { id: 0, parameters: Vec::new(), columns, ordered_by: &[0] })
+        Some(VirtualTable { id: 0, parameters: Vec::new(), columns, ordered_by: &[0], keys: &[] })
     }
 
     fn function(&self, _: Option<&str>, _: &str, _: usize) -> Option<HostFunction> {

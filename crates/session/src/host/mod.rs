@@ -187,6 +187,7 @@ impl Extensions for OwnNames {
             parameters: table.parameters.unwrap_or_default().to_vec(),
             columns: table.columns.iter().map(|&(name, ty)| (name.to_owned(), ty)).collect(),
             ordered_by: &[],
+            keys: &[],
         })
     }
 
@@ -239,6 +240,7 @@ impl SessionHost<'_> {
             server: Some(self),
             dump: settings.is_dumping.then_some(dump),
             sought: None,
+            bounds: None,
         }
     }
 

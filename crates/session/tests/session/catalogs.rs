@@ -136,3 +136,71 @@ async fn a_new_password_restarts_nobody_and_a_revoked_role_never_commits() {
     admin.query("ALTER ROLE ann LOGIN").await.unwrap();
     assert_eq!(verifier().await.stored_key, second.stored_key);
 }
+
+#[tokio::test]
+async fn what_is_sought_by_a_key_has_the_rows_that_a_whole_listing_gives_it() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    let schema = "CREATE SCHEMA ward; CREATE SEQUENCE spare; CREATE DOMAIN dose AS INT CHECK (VALUE > 0);
+        CREATE TABLE rx (id SERIAL PRIMARY KEY, code TEXT UNIQUE DEFAULT 'x', n dose CHECK (n < 9));
+        CREATE TABLE ward.rx (id INT GENERATED ALWAYS AS IDENTITY PRIMARY KEY, rx INT DEFAULT 1 REFERENCES rx);
+        CREATE TYPE form AS ENUM ('pill'); CREATE INDEX spare ON ward.rx (rx); CREATE VIEW every AS SELECT * FROM rx;
+        CREATE TABLE heap (n INT DEFAULT 1); CREATE INDEX ON heap (n)";
+    admin.query(schema).await.unwrap();
+    for change in [
+        "TRUNCATE ward.rx RESTART IDENTITY",
+        "ALTER TABLE rx RENAME TO old",
+        "ALTER TABLE heap ADD PRIMARY KEY (n)",
+    ] {
+        admin.query(change).await.unwrap();
+    }
+    for (table, key) in [
+        ("pg_class", "oid"),
+        ("pg_class", "relname"),
+        ("pg_attribute", "attrelid"),
+        ("pg_attrdef", "adrelid"),
+        ("pg_index", "indexrelid"),
+        ("pg_index", "indrelid"),
+        ("pg_constraint", "conrelid"),
+        ("pg_sequence", "seqrelid"),
+        ("pg_type", "oid"),
+    ] {
+        let listed = say(&mut admin, &format!("SELECT DISTINCT {key} FROM {table}")).await;
+        let values = Vec::from_iter(listed.iter().filter_map(|line| line.strip_prefix("| ")));
+        assert!(values.len() > 2, "{table}: {listed:?}");
+        for value in values {
+            let ask = |side: &str| format!("SELECT * FROM {table} WHERE {side} = '{value}'");
+            let whole = say(&mut admin, &ask(&format!("coalesce({key}, NULL)"))).await;
+            assert!(whole.iter().any(|line| line.starts_with("| ")), "{whole:?}");
+            assert_eq!(say(&mut admin, &ask(key)).await, whole, "{}", ask(key));
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_columns_of_one_table_take_as_many_rows_however_many_tables_there_are() {
+    let cluster = Cluster::start();
+    let mut admin = cluster.session(0, "admin").await;
+    let mut counts = Vec::new();
+    for tables in [0..3, 3..60] {
+        for number in tables {
+            let table = format!("CREATE TABLE t{number} (id SERIAL PRIMARY KEY, n INT DEFAULT 1)");
+            admin.query(&table).await.unwrap();
+        }
+        let mut count = 0;
+        for filter in ["", "AND table_schema = 'public' ORDER BY ordinal_position"] {
+            let columns = "SELECT * FROM information_schema.columns WHERE table_name = 't1'";
+            let steps = say(&mut admin, &format!("EXPLAIN ANALYZE {columns} {filter}")).await;
+            let rows =
+                steps.iter().filter_map(|it| it.split_once("actual rows=")?.1.split(')').next());
+            count += rows.map(|rows| rows.parse::<u64>().unwrap()).sum::<u64>();
+        }
+        counts.push(count);
+    }
+    assert!(counts[0] > 0 && counts[0] == counts[1], "{counts:?}");
+
+    // Finding every table's rows by their keys would cost more than listing them.
+    let schema = "EXPLAIN SELECT * FROM information_schema.columns WHERE table_schema = 'public'";
+    let steps = say(&mut admin, schema).await.join("\n");
+    assert!(steps.contains("Hash") && !steps.contains("Nested Loop"), "{steps}");
+}
