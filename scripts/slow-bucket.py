@@ -80,9 +80,9 @@ class Handler(BaseHTTPRequestHandler):
     def listing(self, query: dict[str, str]) -> str:
         prefix, bucket = query.get("prefix", ""), len(str(self.file())) + 1
         after = query.get("continuation-token", query.get("start-after", ""))
-        folders = os.walk(self.file(prefix))
+        folders = os.walk(self.file(prefix.rpartition("/")[0]))
         found = (f"{folder}/{name}"[bucket:] for folder, _, names in folders for name in names)
-        keys = sorted(key for key in found if key > after)
+        keys = sorted(key for key in found if key > after and key.startswith(prefix))
         if "delimiter" in query:
             keys = [key for key in keys if "/" not in key.removeprefix(prefix)]
         more = [xml("NextContinuationToken", keys[PAGE - 1])] if len(keys) > PAGE else []
