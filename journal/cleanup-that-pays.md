@@ -44,7 +44,16 @@ That is wrong once the checker has dropped a delete together with its insert, si
 
 Matching one by one opened two holes that a prefix did not have. A manifest could leave a run out between two that had passed, or keep the inputs of an unfinished merge without its output. The spans must now cover every position, and such inputs always count as new.
 
-Not measured: the bytes that a checker reads from an archive after a cleanup. The review saw 15 times the store, and comparing everything explains only part of that.
+The bytes read from an archive were counted at `scripts/slow-bucket.py`, with two projections and release builds. They include the publisher's own reading back of each piece.
+
+| Snapshot | Written, in MB | Read | Ratio |
+|---|--:|--:|--:|
+| The first, in five runs | 49 to 163 | 146 to 768 | 3.0, 3.0, 3.0, 4.2 and 5.0 |
+| After a cleanup of the whole store | 41 | 122 | 3.0 |
+| After a cleanup of 8 MB in a store of 150 | 8.2 | 171 | 21 |
+
+The last is the bucket's fault. It listed nothing under a prefix that ends inside a name, so the checker read every old piece as well. Without those 146 MB the ratio would be 3.0.
+The bucket is mended, but three more tries gave no figure. In two, a lull had merged the old run with the rest, so that no cleanup paid. The third ran out of time on a crowded machine.
 
 ## Listing pieces
 

@@ -43,3 +43,29 @@ One actor's newest changes cost what has been written since that actor's last on
 With 3,000 tables, in a debug build on a busy machine, `CREATE ROLE` took 7.3 ms of CPU and `CREATE TABLE` 34.5. The review named two walks. A profile found eight, and half of `CREATE TABLE` was the search for free names for its key, index and sequence.
 Skipping the walks when no table had changed would have mended only roles. So the catalog now lists relations by kind and tables by their parts (`directory.rs`), and a statement's copy notes what it edits (`edits.rs`).
 A debug build checks those notes against a full comparison, in catalogs of up to 200 relations. Roles, schemas and policies are still compared whole when one of their kind changes.
+
+## The newest rows, at ten times the history
+
+This is the projection's CPU time, as the median of nine, in a release build on a crowded machine. It includes the projection's background work. Each entry wrote 100 rows, and the questions came 40 s after the last.
+
+| Question | 2,000 entries, in ms | 20,000 | Ratio |
+|---|--:|--:|--:|
+| A table's newest ten changes | 38 | 43 | 1.1 |
+| The newest ten of an actor who wrote every twentieth entry | 30 | 35 | 1.2 |
+| All ten changes of an actor who wrote only at the start | 93 | 671 | 7.2 |
+| The log's last ten entries | 0.9 | 2.3 | 2.5 |
+
+Straight after the writes, the ratios were 0.4, 0.4, 7.1 and 2.2. Why the log's end cost more was not traced.
+
+## One table's columns
+
+`information_schema.columns` listed every class, column, type and default, and then kept one table's. Now a system table can declare keys, by which it makes only the rows of one class or type, and a join can run it once for each outer row.
+
+| Option | Verdict |
+|---|---|
+| Keys, wherever the planner's guesses favour them | Built twice. With 1,500 tables, one table took 1.8 ms of CPU in place of 87, but a whole schema took 288 in place of 83. The planner takes a schema for a few tables |
+| The true sizes of the system tables | Not built. `EXPLAIN` would tell any role how many objects there are, and the guess for a schema's share would be as wrong |
+| **Keys, only in a join that starts from a table which is itself found by a key** | Chosen. In a debug build, one table takes 1.1 ms and a whole schema 79. Any other join hashes whole listings, as it did |
+
+A subquery that joins two system tables is never run for each outer row, since it might find one by its key and list the other each time. So the view now has `pg_class` inside its subquery.
+A list of names, as in `table_name IN ('a', 'b')`, still lists all tables.
