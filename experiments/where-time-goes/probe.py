@@ -127,7 +127,7 @@ for load in range(loads):
         len(list(keep.glob("*-samples.json"))) == load
         and not (work / "run.json").exists()
         and "running" in shell(f"cat {work}/bench.log")
-        and "--warmup" in shell(f"pgrep -af 'bench --url-file {work}.*--warmu[p]'")
+        and "--warmup" in shell(f"pgrep -af 'bench --url-file {work}.*--warmu[p] {lead_in} '")
     ):
         time.sleep(0.2)
     began, roles = time.time(), processes()
