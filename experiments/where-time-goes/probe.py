@@ -2,14 +2,20 @@
 """Runs scripts/benchmark's `minute`, and reports where the machine's time went in each. See README.md."""
 
 import collections
+import contextlib
 import glob
 import json
 import os
+import random
 import re
 import subprocess
 import sys
 import time
 from pathlib import Path
+from statistics import mean as average
+from statistics import median
+
+VARIANTS, TURN = os.environ.get("VARIANTS", "").split(), 4
 
 out, benchmark, *arguments = sys.argv[1:]
 out = Path(out)
@@ -46,6 +52,47 @@ def threads(roles):
                 pass
 
 
+def cores_for(variant, kind, number):
+    """Where a variant puts a thread. `number` counts the projections."""
+    background = kind[2:] in ("flush", "merge", "compare", "scrub", "seal", "tree")
+    writers, links, projection = kind == "p-sql", kind in ("p-network", "p-sql-read"), kind[0] == "p"
+    match variant:
+        case "pairs" if projection:
+            return {2 * number, 2 * number + 1}
+        case "split" if projection:
+            return {2 * number + (not writers)}
+        case "pairs" | "split":
+            return range(24, 32)
+        case "writers" | "alone" | "both" | "both-log" | "writers-bg" if writers:
+            return {number}
+        case "alone":
+            return range(12, 32)
+        case "both" | "both-log" if links:
+            return {12 + number}
+        case "both-log" if not projection and not background:
+            return range(24, 32)
+        case "writers-bg" if not background:
+            return range(12, 32)
+        case "corner":
+            return range(26, 32) if background else range(26)
+    return range(32)
+
+
+def try_variants(roles, began):
+    """Changes the threads' cores every TURN seconds. Returns each second's variant, but for a turn's first."""
+    order, chosen, pids = [], {}, [str(pid) for pid, role in roles.items() if role == "p"]
+    for second in range(lead_in, lead_in + seconds - TURN + 1, TURN):
+        order = order or random.sample(VARIANTS, len(VARIANTS))
+        variant = order.pop()
+        time.sleep(max(began + second - time.time(), 0))
+        for task, kind in threads(roles):
+            pid, tid = task.split("/")[2::2]
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(int(tid), cores_for(variant, kind, pids.index(pid) if pid in pids else 0))
+        chosen |= dict.fromkeys(range(second + 1, second + TURN), variant)
+    return chosen
+
+
 def counters(roles):
     """For each thread: its kind, and seconds as user, in the kernel and waiting for a core, then turns and faults."""
     found = {}
@@ -80,15 +127,15 @@ def short(symbol):
 def report_profile(name):
     by_thread = collections.defaultdict(collections.Counter)
     for line in shell(f"perf report -i {out}/perf.data --stdio -n --sort comm,sym -t '|'").splitlines():
-        if not line.startswith("#") and line.count("|") >= 3:
+        if not line.startswith("#") and "swapper" not in line and line.count("|") >= 3:
             _, count, thread, symbol = (it.strip() for it in line.split("|", 3))
             by_thread[re.sub(r"-?\d+$", "", thread)][short(symbol[4:])] += int(count)
-    for thread, symbols in sorted(by_thread.items(), key=lambda it: -it[1].total())[:10]:
+    for thread, symbols in sorted(by_thread.items(), key=lambda it: -it[1].total())[:9]:
         top = ", ".join(f"{symbol} {count / 59.82:.0f}" for symbol, count in symbols.most_common(16))
         write(name, f"[{thread} {symbols.total() / 59.82:.0f}] {top}")
 
 
-def report_seconds(name, run, samples):
+def report_seconds(name, run, samples, chosen):
     timeline, began = run["timeline"], run["started_unix_ms"]
 
     def rate(group, key, start, end):
@@ -100,6 +147,14 @@ def report_seconds(name, run, samples):
         return f"{total} {rate('sum', total + '_seconds_total', *span) * 1e3 / (rate('sum', count, *span) or 1):.2f}"
 
     proposals = "projection_proposals_total"
+    for variant in VARIANTS:
+        own = [second for second, it in chosen.items() if it == variant]
+        row = [average(rate("sum", proposals, it, it + 1) for it in own) / 1e3]
+        row += [median(timeline[it]["writes"]["median_ms"] for it in own)]
+        row += [how(timeline[it][what]["p99_ms"] for it in own) for what in ("writes", "lookups") for how in (median, max)]
+        row += [average(rate("machine", key, it, it + 1) for it in own) for key in ("idle", "stolen")]
+        row += [average(rate("cpu", key, it, it + 1) for it in own) for key in ("proj-flush", "proj-compare")]
+        write("variants", variant + "".join(f" {value:.1f}" for value in row))
     hops = ["projection_proposal_queue", "projection_proposal_verdict", "log_draft", "log_replication"]
     hops = [(it, proposals) for it in hops] + [("log_sync", "log_syncs_total"), ("log_rest", "log_syncs_total")]
     hops += [("witness_sync", "witness_syncs_total"), ("witness_delay", "witness_syncs_total")]
@@ -122,12 +177,12 @@ def report_seconds(name, run, samples):
 
 command = [benchmark, "--work", work, "--keep", keep, *arguments, "minute"]
 script = subprocess.Popen(command, stdout=open(out / "benchmark.txt", "w"), stderr=subprocess.STDOUT)
+variants = []
 for load in range(loads):
     while script.poll() is None and not (
         len(list(keep.glob("*-samples.json"))) == load
-        and not (work / "run.json").exists()
-        and "running" in shell(f"cat {work}/bench.log")
         and "--warmup" in shell(f"pgrep -af 'bench --url-file {work}.*--warmu[p] {lead_in} '")
+        and "running" in shell(f"cat {work}/bench.log")
     ):
         time.sleep(0.2)
     began, roles = time.time(), processes()
@@ -136,12 +191,13 @@ for load in range(loads):
         shell(f"perf record -a -F 997 -o {out}/perf.data -- sleep 6")
     time.sleep(max(began + lead_in - 0.5 - time.time(), 0))
     before = counters(roles)
-    time.sleep(began + lead_in + seconds - 0.5 - time.time())
+    variants.append(try_variants(roles, began) if VARIANTS else {})
+    time.sleep(max(began + lead_in + seconds - 0.5 - time.time(), 0))
     report_threads(f"threads{load}", before, counters(roles))
 script.wait()
 for load, (run, samples) in enumerate(zip(sorted(keep.glob("*/run.json")), sorted(keep.glob("*-samples.json")))):
     samples = [json.loads(line) for line in samples.read_text().splitlines()]
-    report_seconds(f"seconds{load}", json.loads(run.read_text())["rounds"][0], samples)
+    report_seconds(f"seconds{load}", json.loads(run.read_text())["rounds"][0], samples, variants[load])
 if os.environ.get("PROFILE"):
     report_profile("profile")
 shell(f"rm -rf {work}")
