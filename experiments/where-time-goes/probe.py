@@ -18,7 +18,7 @@ from statistics import median
 VARIANTS, TURN = os.environ.get("VARIANTS", "").split(), 4
 
 out, benchmark, *arguments = sys.argv[1:]
-out = Path(out)
+out = Path(out).resolve()
 work, keep = out / "work", out / "keep"
 lead_in = int(arguments[arguments.index("--lead-in") + 1])
 seconds = int(arguments[arguments.index("--seconds") + 1])
