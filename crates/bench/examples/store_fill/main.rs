@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use daybook_disk::RealDisk;
+use daybook_evidence::compare::{Place, Slice};
 use daybook_format::{KeyRange, Position, Time};
 use daybook_store::{Cursor, Options, Progress, Reader, Store};
 use measure::{cost, micros_each, thread_cpu};
@@ -24,6 +25,9 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 /// On the store's clock. A cleanup that pays waits under six hours for each billion versions.
 const MAX_IDLE_HOURS: u32 = 1000;
+
+/// What one window of the comparison holds, at 100,000 entries a second.
+const WINDOW_ENTRIES: u64 = 400_000;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -58,6 +62,7 @@ struct Bench {
 
 fn open(arguments: &Arguments) -> Result<Store> {
     let mut options = Options::default();
+    options.borrowed_tail_bytes = options.tail_bytes;
     options.filter_bytes = arguments.filter_mib.map_or(options.filter_bytes, |mib| mib << 20);
     Ok(Store::open(Arc::new(RealDisk::new(&arguments.folder)?), options)?)
 }
@@ -158,6 +163,22 @@ impl Bench {
             "  bytes a version: {:.1}",
             after.disk_bytes as f64 / self.workload.versions as f64
         );
+        Ok(())
+    }
+
+    /// Reads the entries after `first` as the comparison with a peer does.
+    fn compare(&self, first: Position) -> Result<()> {
+        let (view, cpu, mut horizon) = (self.store.view(), thread_cpu(), first);
+        while horizon < self.workload.position {
+            let position = horizon.plus(WINDOW_ENTRIES).min(self.workload.position);
+            let mut next = Some(Place::before(Vec::new()));
+            while let Some(after) = next {
+                next = Slice { position, horizon, is_recent: true, after }.summary(&view)?.end;
+            }
+            horizon = position;
+        }
+        let each = micros_each(thread_cpu() - cpu, horizon.since(first));
+        println!("  comparing: {each:.2} µs of CPU an entry");
         Ok(())
     }
 
@@ -265,7 +286,9 @@ fn main() -> Result<()> {
     let workload = Workload::new(arguments.preload);
     let mut bench = Bench { arguments, store, workload, started: Instant::now() };
     for millions in bench.arguments.millions.clone() {
+        let first = bench.workload.position;
         bench.fill(millions * 1_000_000)?;
+        bench.compare(first)?;
         bench.scrub()?;
         bench.measure_reads()?;
     }
