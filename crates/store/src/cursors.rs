@@ -188,6 +188,9 @@ pub struct History {
     window: Window,
     /// Whether it starts with the row that was live at the window's start.
     shows_start: bool,
+    /// Whether its sources pass what is outside the window by themselves, which spares the heap.
+    /// One key's history would only walk on into other keys.
+    is_sparse: bool,
     /// Whether the top source's version was returned by the last call.
     top_is_spent: bool,
     at_horizon: Held,
@@ -208,6 +211,7 @@ impl History {
             heap: Heap::below(view.sources(range, window)?, end_of(range)),
             window,
             shows_start: false,
+            is_sparse: window.after > Position::ORIGIN && range.as_single().is_none(),
             top_is_spent: false,
             at_horizon: Held::default(),
             reads_floor: view.reads_floor(),
@@ -237,7 +241,9 @@ impl Cursor for History {
 
     fn next(&mut self) -> Result<Option<VersionRef<'_>>> {
         if std::mem::take(&mut self.top_is_spent) {
-            self.heap.move_top(Source::advance)?;
+            let (window, is_sparse) = (self.window, self.is_sparse);
+            self.heap
+                .move_top(|top| if is_sparse { top.advance_into(window) } else { top.advance() })?;
         }
         loop {
             let Some(top) = self.heap.top() else { return Ok(None) };

@@ -47,16 +47,28 @@ pub trait Source: Keyed + Send {
 
     /// Moves to the next key, and on past a few versions if they are outside `window`.
     fn skip_into(&mut self, window: Window) -> Result<bool> {
+        Ok(self.skip_key()? && self.pass_outside(window)?)
+    }
+
+    /// The same, from the next version.
+    fn advance_into(&mut self, window: Window) -> Result<bool> {
+        Ok(self.advance()? && self.pass_outside(window)?)
+    }
+
+    /// Moves past a few versions, while it stands outside `window`.
+    #[inline]
+    fn pass_outside(&mut self, window: Window) -> Result<bool> {
         /// It does not know where the range ends, so it must not go far.
         const MOST_STEPS: usize = 32;
-        let mut more = self.skip_key()?;
         for _ in 0..MOST_STEPS {
-            if !more || window.meets(self.position(), self.position()) {
+            if window.meets(self.position(), self.position()) {
                 break;
             }
-            more = self.advance()?;
+            if !self.advance()? {
+                return Ok(false);
+            }
         }
-        Ok(more)
+        Ok(true)
     }
 
     /// Moves on towards `key`, which is above this one: at least to the next key, and not past it.
