@@ -57,14 +57,15 @@ const CHORES: [Chore; 3] = [
 
 /// While clients crowd in, a flush is spread over its interval, unless the tail is filling. In one
 /// burst it would take a core from them for a fifth of the time, and set their slowest waits.
-/// A flush may start with the tail half full, so it hurries only well past that.
+/// A flush may start with the tail half full, so it hurries only well past that. A wait for a
+/// core or the disk counts as rest, or a busy machine would stretch a flush past its interval.
 fn rest_after_flushing(store: &Store, spent: Spent) -> Duration {
     const LEAST_SHARE: f64 = 1.0 / 4.0;
     const TAIL_FROM: f64 = 0.7;
     const TAIL_FULL: f64 = 0.9;
     let share = (store.tail_share() - TAIL_FROM) / (TAIL_FULL - TAIL_FROM);
     let share = if is_crowded() { share.max(LEAST_SHARE) } else { 1.0 };
-    rest_after(spent.working, share).min(AFTER_ERROR)
+    rest_after(spent.working, share).saturating_sub(spent.waiting).min(AFTER_ERROR)
 }
 
 /// The errors that the store's chores have met.

@@ -22,7 +22,8 @@ const LONGEST_REST: Duration = Duration::from_secs(2);
 /// Merging takes more of a core as the runs rise through this range. Every run slows lookups.
 const RUNS: Range<f64> = 32.0..128.0;
 /// The same for comparing, by the seconds that a new entry has waited. The promise is 60.
-const UNCOMPARED: Range<f64> = 10.0..30.0;
+/// A steady load stays as far behind as it takes to earn the share that it needs.
+const UNCOMPARED: Range<f64> = 2.0..12.0;
 /// The same for any work, by the seconds that it has been put off.
 const PUT_OFF: Range<f64> = 60.0..300.0;
 
@@ -118,13 +119,16 @@ impl Budget {
     pub fn charge(&mut self, now: Time, work: Work, spent: Spent, demand: Demand) {
         let Account { due, put_off } = self.accounts[work as usize];
         let usual = self.usual_rest(work, spent.working);
-        let needed = self.needed_rest(work, spent, demand, usual);
         let (start, latest) = (due.max(now), now + LONGEST_REST);
         self.burst_began = demand.is_burst.then(|| self.burst_began.unwrap_or(now));
+        let is_brief = self.burst_began.is_some_and(|began| now.since(began) <= NEWS_YIELD_FOR);
+        let excused = if is_brief { NEWS_YIELD_FOR } else { Duration::ZERO };
+        let demand = Demand { uncompared: demand.uncompared.saturating_sub(excused), ..demand };
+        let needed = self.needed_rest(work, spent, demand, usual);
         let rest = match self.burst_began {
             // What was put off is made up at twice the usual pace.
             None => usual - put_off.min(usual / 2),
-            Some(began) if work == Work::CompareNew && now.since(began) > NEWS_YIELD_FOR => usual,
+            Some(_) if work == Work::CompareNew && !is_brief => usual,
             Some(_) => {
                 let earned_at = self.earned_at.max(now) + spent.working.div_f64(BURST_SHARE);
                 let turn = earned_at.min(latest).since(start).max(usual);

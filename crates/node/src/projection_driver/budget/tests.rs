@@ -173,6 +173,13 @@ fn the_comparison_catches_up_during_a_long_burst_that_its_usual_share_can_follow
 }
 
 #[test]
+fn the_comparison_stays_close_behind_a_long_burst_that_needs_more_than_its_usual_share() {
+    let mut model = Model::new(0);
+    model.run(Load { is_burst: true, merging: 0.08, comparing: 0.15 }, 120);
+    assert!(model.uncompared.len() <= 6, "{} s are left", model.uncompared.len());
+}
+
+#[test]
 fn a_cleanup_ends_in_a_burst_that_does_not() {
     let mut model = Model::new(0);
     model.cleanup = 60.0;
