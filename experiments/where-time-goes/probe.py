@@ -16,6 +16,7 @@ from statistics import mean as average
 from statistics import median
 
 VARIANTS, TURN = os.environ.get("VARIANTS", "").split(), 4
+BACKGROUND = "flush", "merge", "compare", "scrub", "seal", "tree"
 
 out, benchmark, *arguments = sys.argv[1:]
 out = Path(out).resolve()
@@ -54,7 +55,7 @@ def threads(roles):
 
 def cores_for(variant, kind, number):
     """Where a variant puts a thread. `number` counts the projections."""
-    background = kind[2:] in ("flush", "merge", "compare", "scrub", "seal", "tree")
+    background = kind[2:] in BACKGROUND
     writers, links, projection = kind == "p-sql", kind in ("p-network", "p-sql-read"), kind[0] == "p"
     match variant:
         case "pairs" if projection:
@@ -63,14 +64,10 @@ def cores_for(variant, kind, number):
             return {2 * number + (not writers)}
         case "pairs" | "split":
             return range(24, 32)
-        case "writers" | "alone" | "both" | "both-log" | "writers-bg" if writers:
+        case "writers" | "both" | "writers-bg" if writers:
             return {number}
-        case "alone":
-            return range(12, 32)
-        case "both" | "both-log" if links:
+        case "both" if links:
             return {12 + number}
-        case "both-log" if not projection and not background:
-            return range(24, 32)
         case "writers-bg" if not background:
             return range(12, 32)
         case "corner":
@@ -89,6 +86,9 @@ def try_variants(roles, began):
             pid, tid = task.split("/")[2::2]
             with contextlib.suppress(OSError):
                 os.sched_setaffinity(int(tid), cores_for(variant, kind, pids.index(pid) if pid in pids else 0))
+                if kind[2:] in BACKGROUND:
+                    policy = os.SCHED_IDLE if variant == "bg-idle" else os.SCHED_OTHER
+                    os.sched_setscheduler(int(tid), policy, os.sched_param(0))
         chosen |= dict.fromkeys(range(second + 1, second + TURN), variant)
     return chosen
 
@@ -185,6 +185,7 @@ for load in range(loads):
         and "running" in shell(f"cat {work}/bench.log")
     ):
         time.sleep(0.2)
+    assert script.poll() is None, "the benchmark ended before its load was seen"
     began, roles = time.time(), processes()
     if os.environ.get("PROFILE"):
         time.sleep(max(lead_in - 15, 0))
