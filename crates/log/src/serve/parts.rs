@@ -17,6 +17,8 @@ use crate::storage::Reader;
 
 /// An entry is let go this long after its last part was lent.
 const EXPIRY: Duration = Duration::from_secs(2);
+/// An entry that could not be read is read again, if it is asked for this much later.
+const READ_AGAIN: Duration = Duration::from_millis(100);
 /// With more than this held, the entry that was lent longest ago is let go at once.
 const MAX_HELD_BYTES: usize = 192 << 20;
 const MAX_READS: usize = 2;
@@ -53,8 +55,11 @@ impl CommonParts {
 #[derive(Debug)]
 enum Held {
     Whole(Batch),
-    /// With those who wait.
-    Reading(Vec<(ClientId, Range<usize>)>),
+    Reading {
+        waiting: Vec<(ClientId, Range<usize>)>,
+        /// The last read failed. Those who ask are then told nothing, so that they try another lender.
+        is_again: bool,
+    },
     Unreadable,
 }
 
@@ -81,8 +86,11 @@ impl Parts {
                         bytes: self.common.slice(entry, &whole, bytes),
                     }
                 }
-                Some((_, Held::Reading(waiting))) => {
+                Some((_, Held::Reading { waiting, is_again })) => {
                     waiting.extend((waiting.len() < MAX_WAITING).then_some((client, bytes)));
+                    if *is_again {
+                        return;
+                    }
                     Part::Reading
                 }
                 None => Part::Reading,
@@ -95,13 +103,21 @@ impl Parts {
     /// `None` if it must wait for other reads.
     fn hold(&mut self, core: &mut Core, entry: Position) -> Option<&mut (Time, Held)> {
         let may_read = entry > core.storage.tail.base()
-            || self.held.values().filter(|it| matches!(it.1, Held::Reading(_))).count() < MAX_READS;
+            || self.held.values().filter(|it| matches!(it.1, Held::Reading { .. })).count()
+                < MAX_READS;
+        let is_again = may_read
+            && matches!(self.held.get(&entry),
+                Some((failed_at, Held::Unreadable)) if core.now.time.since(*failed_at) >= READ_AGAIN);
+        if is_again {
+            self.held.remove(&entry);
+        }
         match self.held.entry(entry) {
             Entry::Occupied(held) => Some(held.into_mut()),
             Entry::Vacant(place) => may_read.then(|| {
                 let reader = Reader::Parts(entry);
                 let read = core.storage.read(reader, entry.previous(), entry, &mut core.out);
-                let held = read.map_or(Held::Reading(Vec::new()), |it| Held::Whole(it.entries));
+                let reading = Held::Reading { waiting: Vec::new(), is_again };
+                let held = read.map_or(reading, |it| Held::Whole(it.entries));
                 place.insert((core.now.time, held))
             }),
         }
@@ -110,7 +126,9 @@ impl Parts {
     pub fn finish_read(&mut self, core: &mut Core, entry: Position, read: Option<Stretch>) {
         reached("log-lends-parts-from-disk");
         let held = read.map_or(Held::Unreadable, |it| Held::Whole(it.entries));
-        if let Some((_, Held::Reading(waiting))) = self.held.insert(entry, (core.now.time, held)) {
+        if let Some((_, Held::Reading { waiting, .. })) =
+            self.held.insert(entry, (core.now.time, held))
+        {
             for (client, bytes) in waiting {
                 self.lend(core, client, WantedPart { entry, bytes });
             }
@@ -119,7 +137,7 @@ impl Parts {
 
     pub fn expire(&mut self, now: Time) {
         self.held.retain(|_, (lent_at, held)| {
-            matches!(held, Held::Reading(_)) || now.since(*lent_at) < EXPIRY
+            matches!(held, Held::Reading { .. }) || now.since(*lent_at) < EXPIRY
         });
         while self.wholes().map(|(_, _, bytes)| bytes).sum::<usize>() > MAX_HELD_BYTES
             && let Some((_, oldest, _)) = self.wholes().min()
@@ -134,7 +152,7 @@ impl Parts {
     fn wholes(&self) -> impl Iterator<Item = (Time, Position, usize)> {
         self.held.iter().filter_map(|(&entry, (lent_at, held))| match held {
             Held::Whole(whole) => Some((*lent_at, entry, whole.len_bytes())),
-            Held::Reading(_) | Held::Unreadable => None,
+            Held::Reading { .. } | Held::Unreadable => None,
         })
     }
 }
