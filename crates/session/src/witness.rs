@@ -326,6 +326,13 @@ impl Session {
         self.caller().witness_ending(error, &self.settings().person);
     }
 
+    /// The same for a result that is withheld, whose error waits for its record like a statement's.
+    /// Returns what the client may be given.
+    pub async fn witness_withholding(&mut self, error: SqlError) -> SqlError {
+        let (context, person) = (self.context(), &self.settings().person);
+        self.caller().witness_refusal(error, None, (context, person)).await
+    }
+
     /// Records an error for a request that is no statement. Returns what the client may be given.
     pub async fn refuse_request(&mut self, error: SqlError, name: &str, given: &str) -> SqlError {
         let (refused, context) = (Refused::Request(name.into(), given.into()), self.context());

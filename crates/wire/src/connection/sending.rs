@@ -21,6 +21,9 @@ use crate::stream::{Stall, Stream, unless_stalled};
 /// How long a terminated session's socket has to take the error. One that has just joined a runtime
 /// takes nothing before that one's next turn.
 const LAST_WORD: Duration = Duration::from_millis(100);
+/// What the gate gives for a lost privilege, and for a view that has been replaced.
+const WITHHOLDINGS: [SqlState; 2] =
+    [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE];
 
 impl Connection {
     pub(super) fn should_send(&self, input: &Input) -> bool {
@@ -119,7 +122,7 @@ impl Connection {
         let mut error = self.session.error_for(error, replaces);
         self.clear_last_span(&mut error).await;
         if recorded != Some(error.code) {
-            self.session.witness_ending(&error);
+            Box::pin(self.record_ending(&mut error)).await;
         }
         // The connection ends whether or not the client hears why.
         let (limit, interrupter) = (self.session.stall_limit(), self.interrupter.clone());
@@ -135,6 +138,19 @@ impl Connection {
         });
         if unless_terminated(&interrupter, &mut said).await.is_none() {
             _ = timeout_unboxed(LAST_WORD, said).await;
+        }
+    }
+
+    /// The error of a withheld result waits for its record, and gives way to another if that is late.
+    /// No other ending waits, and nor does a session that has been terminated.
+    async fn record_ending(&mut self, error: &mut SqlError) {
+        if !WITHHOLDINGS.contains(&error.code) {
+            return self.session.witness_ending(error);
+        }
+        let recorded = self.session.witness_withholding(error.clone());
+        let given = unless_terminated(&self.interrupter, recorded).await;
+        if let Some(instead) = given.filter(|it| it.code != error.code) {
+            *error = self.session.error_for(instead, Replaces::Output);
         }
     }
 
