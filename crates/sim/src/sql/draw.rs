@@ -147,7 +147,7 @@ impl Draw<'_> {
             Theme::Policies if self.administers() => {
                 let policies =
                     [Policy::Few, Policy::InLow, Policy::InSound, Policy::Morning(self.zone)];
-                let change = Step::SetPolicy(pick(self.rng, &policies));
+                let change = Step::SetPolicy(pick(self.rng, &policies), self.zone);
                 if self.rng.random() {
                     self.among_others(vec![change])
                 } else {
@@ -155,7 +155,9 @@ impl Draw<'_> {
                 }
             }
             Theme::Policies => self.alone_or_among_writes(Self::use_of_charts),
-            Theme::Zones if self.administers() => vec![Step::SetPolicy(Policy::Morning(self.zone))],
+            Theme::Zones if self.administers() => {
+                vec![Step::SetPolicy(Policy::Morning(self.zone), self.zone)]
+            }
             Theme::Zones => self.alone_or_among_writes(Self::use_of_zone),
             Theme::Expired if self.administers() => vec![Step::AdvanceHorizon(self.commit)],
             Theme::Expired => {

@@ -5,7 +5,7 @@
 
 use daybook_format::Position;
 
-use super::views::{Policy, Zone, hour};
+use super::views::{CHARTS, Policy, Zone, hour};
 
 pub type Name = &'static str;
 /// A whole row, in the order of its table's columns.
@@ -77,7 +77,8 @@ pub enum Step {
     AdvanceHorizon(Position),
     /// Adds one to the chart with this key, or to each of the first few.
     RaiseCharts(Option<i64>),
-    SetPolicy(Policy),
+    /// With its author's zone.
+    SetPolicy(Policy, Zone),
     /// Adds one to every chart, in parts, under the request's number.
     InParts(usize),
 }
@@ -179,11 +180,15 @@ impl Step {
         matches!(
             self,
             CopyIn(_) | CopyData(..) | Write(..) | Restore(..) | Alter(..) | AdvanceHorizon(_)
-        ) || matches!(self, RaiseCharts(_) | SetPolicy(_) | InParts(_))
+        ) || matches!(self, RaiseCharts(_) | SetPolicy(..) | InParts(_))
     }
 
     pub fn locks(&self) -> bool {
         matches!(self, Self::LockRow(..) | Self::LockTable(_))
+    }
+
+    pub fn is_under_policy(&self) -> bool {
+        matches!(self, Self::Select(CHARTS, ..) | Self::RaiseCharts(_))
     }
 
     /// Whether its answer is rows of a table, and not a tag.
@@ -246,7 +251,7 @@ impl Step {
             Self::RaiseCharts(None) => {
                 format!("UPDATE charts SET n = n + 1 WHERE id < {FIRST_CHARTS}")
             }
-            Self::SetPolicy(policy) => {
+            Self::SetPolicy(policy, _) => {
                 format!("ALTER POLICY seen ON charts USING ({})", policy.condition())
             }
             Self::InParts(request) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use daybook_evidence::read_log::Kind;
 use daybook_format::Position;
 
-use super::refusals::{is_transient, oldest_named};
+use super::refusals::{SHORTEST_HOLD, is_transient, oldest_named};
 use super::transcript::{Known, Sent, Transcript};
 use super::views::{BAD_CAST, Sight};
 use super::{Ledger, TryId, Wait};
@@ -153,6 +153,7 @@ impl Ledger {
         let unrun = transcript.sent.split_off(place + 1);
         transcript.unanswered = unrun.iter().map(|sent| sent.step.clone()).collect();
         transcript.sent[place].told = Some((Err(code.into()), now));
+        transcript.sent[place].is_late = exchange.wait.lasted >= SHORTEST_HOLD;
         transcript.sent[place].is_cut_short = exchange.response.is_amid_rows;
         self.explain(attempt)?;
         // All that was sent may yet commit.
@@ -270,7 +271,7 @@ impl Ledger {
         while let Some(step) = steps.next() {
             match *step {
                 _ if steps.peek() == Some(&&Step::RollbackTo) => {}
-                Step::Alter(_, Change::Revoke | Change::GiveTo(_)) | Step::SetPolicy(_) => {
+                Step::Alter(_, Change::Revoke | Change::GiveTo(_)) | Step::SetPolicy(..) => {
                     let position = request.written.map_or(transcript.began.commit, |it| it.0);
                     known.access = known.access.max(position);
                 }

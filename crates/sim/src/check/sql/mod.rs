@@ -251,7 +251,9 @@ impl Ledger {
 
     fn apply(&mut self, attempt: TryId, position: Position) -> Result<(), String> {
         self.dialogue.push(format!("{attempt} has committed at {position}"));
-        if self.transcript(attempt).has(|step| matches!(step, Step::Alter(..) | Step::SetPolicy(_)))
+        if self
+            .transcript(attempt)
+            .has(|step| matches!(step, Step::Alter(..) | Step::SetPolicy(..)))
         {
             self.schema_changed = position;
         }

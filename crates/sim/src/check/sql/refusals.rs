@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use daybook_format::Position;
 
+use super::replay::Replay;
 use super::transcript::{Sent, Transcript};
 use super::views::{BAD_CAST, BASE};
 use super::{Ledger, TryId, Wait};
 use crate::sql::STALE;
-use crate::sql::step::{Name, Query, Step, When, Write};
+use crate::sql::step::{Name, Query, Role, Step, When, Write};
 use crate::sql::views::CHARTS;
 
 /// A result that leaves sooner is not checked again. That is the manual's second, on a clock that drifts.
-const SHORTEST_HOLD: Duration = Duration::from_millis(995);
+pub const SHORTEST_HOLD: Duration = Duration::from_millis(995);
 
 /// Whether the tables alone decide that a statement gets it.
 pub fn is_modelled(code: &str) -> bool {
@@ -88,16 +89,7 @@ impl Ledger {
                     || has_rival && (was_cut_short || request.last_mark > start)
             }
             "40003" if transcript.is_first => {
-                // A result of the past expired while it waited for its batch, which has committed.
-                // A horizon that the batch itself has set withholds nothing.
-                let has_lapsed = request.written.is_some_and(|(own, by)| {
-                    let mut others = self.timeline.horizons.iter().filter(|it| *it.0 != own);
-                    by == attempt.number
-                        && wait.lasted >= SHORTEST_HOLD
-                        && matches!(*step, Step::Select(_, _, When::AsOf(at))
-                            if others.any(|(_, &horizon)| at < horizon))
-                });
-                has_lapsed
+                self.has_lapsed(step, attempt, wait)
                     || was_cut_short
                         && (has_id || transcript.has(|step| step.writes() || step.locks()))
             }
@@ -143,6 +135,27 @@ impl Ledger {
         }
     }
 
+    /// Whether this try has committed, and a result that waited a second for that may no longer leave.
+    fn has_lapsed(&self, step: &Step, attempt: TryId, wait: Wait) -> bool {
+        let Some((own, by)) = self.requests[attempt.request].written else { return false };
+        if by != attempt.number || wait.lasted < SHORTEST_HOLD || !step.shows_rows() {
+            return false;
+        }
+        let (transcript, timeline) = (self.transcript(attempt), &self.timeline);
+        // A horizon that the batch itself has set withholds nothing.
+        let mut horizons = timeline.horizons.iter().filter(|it| *it.0 != own);
+        let has_expired = matches!(*step, Step::Select(_, _, When::AsOf(at))
+            if horizons.any(|(_, &horizon)| at < horizon));
+        let waiting = transcript.sent.iter().find(|sent| sent.told.is_none());
+        let oldest = transcript.oldest_access(waiting.expect("that step has no answer yet"));
+        let is_denied = || {
+            let reads = Replay::new(timeline, own.previous(), transcript.role).reads(step);
+            timeline.has_revoked(oldest, self.known.commit, &reads)
+                || step.is_under_policy() && timeline.has_altered_policy(oldest, self.known.commit)
+        };
+        has_expired || transcript.role == Role::Clerk && is_denied()
+    }
+
     /// Whether a result that it was given has changed since, or it had a lock to lose. A cursor's
     /// rows are one result.
     fn has_lost_ground(&self, transcript: &Transcript) -> bool {
@@ -170,7 +183,7 @@ impl Ledger {
         let is_bound_anew = |step: &Step| match *step {
             Step::Write(_, Write::Summarize(_) | Write::Truncate)
             | Step::Alter(..)
-            | Step::SetPolicy(_) => self.schema_changed > oldest,
+            | Step::SetPolicy(..) => self.schema_changed > oldest,
             Step::Write(table, _)
             | Step::CopyIn(table)
             | Step::CopyData(table, _)

@@ -36,6 +36,14 @@ impl<'a> Replay<'a> {
         Ok(lines)
     }
 
+    /// Whether the tables give this step an error. They stay as they are.
+    pub fn would_fail(&mut self, step: &Step) -> bool {
+        let tables = self.tables.clone();
+        let fails = (step.writes() || matches!(step, Step::Select(..))) && self.run(step).is_err();
+        self.tables = tables;
+        fails
+    }
+
     fn perform(&mut self, step: &Step) -> Answer {
         let tag = match *step {
             Step::Begin => "BEGIN",
@@ -50,8 +58,8 @@ impl<'a> Replay<'a> {
             Step::AdvanceHorizon(_) => "CALL",
             Step::Alter(table, change) => self.tables.alter(table, change),
             Step::InParts(_) => &self.tables.charts.len().to_string(),
-            Step::SetPolicy(policy) => {
-                self.tables.policy = policy;
+            Step::SetPolicy(policy, zone) => {
+                (self.tables.policy, self.tables.policy_zone) = (policy, zone);
                 "ALTER POLICY"
             }
             Step::RaiseCharts(key) => {

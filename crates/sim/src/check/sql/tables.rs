@@ -8,7 +8,7 @@ use daybook_format::Position;
 use super::views::hour;
 use crate::sql::Lines;
 use crate::sql::step::{BALLAST, CAP, Change, Name, Role, Rule, TABLES, Values, Write, other};
-use crate::sql::views::Policy;
+use crate::sql::views::{AUTHORS_ZONE, Policy, Zone};
 
 /// What a statement gives, or its SQLSTATE.
 pub type Answer = Result<Lines, String>;
@@ -21,6 +21,8 @@ pub struct Tables {
     /// The `n` of each, by its key.
     pub charts: Rc<Vec<i64>>,
     pub policy: Policy,
+    /// Its author's. The same condition from another zone is another policy.
+    pub policy_zone: Zone,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -110,7 +112,12 @@ impl Tables {
             })
         };
         let by_name = TABLES.into_iter().zip((0..).map(table)).collect();
-        Self { by_name, charts: Rc::new(vec![0; charts as usize]), policy: Policy::FIRST }
+        Self {
+            by_name,
+            charts: Rc::new(vec![0; charts as usize]),
+            policy: Policy::FIRST,
+            policy_zone: AUTHORS_ZONE,
+        }
     }
 
     pub fn named(&self, name: Name) -> &Table {

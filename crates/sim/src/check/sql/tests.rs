@@ -8,6 +8,7 @@ use super::tables::Tables;
 use super::{Ledger, TryId, Wait};
 use crate::sql::Sql;
 use crate::sql::step::{Change, Name, Query, Role, Step, When, Write};
+use crate::sql::views::{Policy, UTC};
 
 const SWAP: [(Name, Name); 3] = [("a", "spare"), ("b", "a"), ("spare", "b")];
 
@@ -95,6 +96,55 @@ fn statements_that_have_no_answer_are_no_cause_of_a_conflict() {
     let rest = Vec::from_iter(rest.chain([Step::Write("a", Write::Delete(1))]));
     story.ledger.send(story.attempt, &rest, false);
     assert!(!story.may_conflict());
+}
+
+#[test]
+fn only_a_late_result_is_withheld_for_a_policy_and_only_once_that_is_altered() {
+    let stands = |is_late, change: fn(&mut Tables)| {
+        let mut story = Story::begin(Role::Clerk, |_| {});
+        story.commit(change);
+        story.tell(Step::RaiseCharts(None), Err("42501"));
+        let Story { mut ledger, attempt } = story;
+        ledger.transcript_mut(attempt).sent[1].is_late = is_late;
+        ledger.transcript(attempt).replay(&ledger.timeline, ledger.commit()).is_ok()
+    };
+    assert!(stands(true, |tables| tables.policy = Policy::Few));
+    assert!(stands(true, |tables| tables.policy_zone = UTC));
+    assert!(!stands(false, |tables| tables.policy = Policy::Few));
+    assert!(!stands(true, |tables| insert("a", 1, 1)(tables)));
+}
+
+#[test]
+fn a_late_denial_for_another_table_stands_only_for_an_error() {
+    let stands = |is_late, id, change: fn(&mut Tables)| {
+        let mut story = Story::begin(Role::Clerk, insert("a", 1, 1));
+        story.commit(change);
+        story.tell(Step::Write("a", Write::Insert([id, 1, 10, 50])), Err("42501"));
+        let Story { mut ledger, attempt } = story;
+        ledger.transcript_mut(attempt).sent[1].is_late = is_late;
+        ledger.transcript(attempt).replay(&ledger.timeline, ledger.commit()).is_ok()
+    };
+    assert!(stands(true, 1, |tables| revoke("b")(tables)));
+    assert!(!stands(false, 1, |tables| revoke("b")(tables)));
+    assert!(!stands(true, 2, |tables| revoke("b")(tables)));
+    assert!(!stands(true, 1, |_| {}));
+}
+
+#[test]
+fn a_committed_result_is_in_doubt_only_if_it_is_late_and_its_own_table_is_denied() {
+    let has_cause = |lasted, denied| {
+        let mut story = Story::begin(Role::Clerk, |_| {});
+        let step = Step::Write("a", Write::Add { id: 1, amount: 1, returns: true });
+        story.ledger.send(story.attempt, &[step.clone(), Step::Commit], false);
+        story.commit(|_| {});
+        story.ledger.requests[0].written = Some((story.ledger.commit(), 0));
+        story.commit(revoke(denied));
+        let (lasted, limit) = (Duration::from_millis(lasted), Duration::MAX);
+        let wait = Wait { projection: 0, began: Time(0), lasted, limit };
+        story.ledger.has_cause("40003", &step, story.attempt, wait)
+    };
+    assert!(has_cause(1000, "a"));
+    assert!(!has_cause(900, "a") && !has_cause(1000, "b"));
 }
 
 #[test]

@@ -136,18 +136,33 @@ impl Timeline {
         lines
     }
 
+    pub fn has_altered_policy(&self, from: Position, to: Position) -> bool {
+        let mut states = self.span(from, to).array_windows();
+        states.any(|[(_, old), (_, new)]| {
+            (old.policy, old.policy_zone) != (new.policy, new.policy_zone)
+        })
+    }
+
     /// Whether the policy, or the table that it may look up, has changed between these.
     pub fn has_moved_policy(&self, from: Position, to: Position) -> bool {
         let mut states = self.span(from, to).array_windows();
-        states.any(|[(_, old), (_, new)]| {
-            old.policy != new.policy || old.with_id(BASE) != new.with_id(BASE)
-        })
+        self.has_altered_policy(from, to)
+            || states.any(|[(_, old), (_, new)]| old.with_id(BASE) != new.with_id(BASE))
     }
 
     /// Whether the policy looked up rows at `from`, and the horizon had passed that by `to`.
     pub fn has_expired_lookups(&self, from: Position, to: Position) -> bool {
         matches!(self.at(from).policy, Policy::InLow | Policy::InSound)
             && self.horizons.range(..=to).next_back().is_some_and(|(_, &horizon)| from < horizon)
+    }
+
+    /// Whether the clerk has lost `SELECT` on one of these tables, between these positions.
+    pub fn has_revoked(&self, from: Position, to: Position, tables: &[TableId]) -> bool {
+        self.span(from, to).array_windows().any(|[(_, old), (_, new)]| {
+            tables
+                .iter()
+                .any(|&id| old.with_id(id).clerk_may_read && !new.with_id(id).clerk_may_read)
+        })
     }
 
     /// Whether the role could not read some table, at any time between these.

@@ -30,11 +30,13 @@ pub struct Sent {
     pub told: Option<(Answer, Position)>,
     /// Its error came after the first rows of a long result.
     pub is_cut_short: bool,
+    /// Its error came so late that a result in that place would have been checked again.
+    pub is_late: bool,
 }
 
 impl Sent {
     pub fn new(step: Step, known: Known) -> Self {
-        Self { step, known, told: None, is_cut_short: false }
+        Self { step, known, told: None, is_cut_short: false, is_late: false }
     }
 
     /// The tables whose rows its error may quote. Under a request id, a write's `YD003` may stand
@@ -139,7 +141,9 @@ impl Transcript {
         let mut replay = Replay::new(timeline, at, self.role);
         for sent in self.sent.iter().filter(|sent| is_wanted(&sent.step)) {
             let wrong = |what: &str| format!("at {at}, `{}` {what}", sent.step.text());
-            self.check_access(sent, &replay.reads(&sent.step), timeline, at).map_err(wrong)?;
+            if !self.is_withheld_late(sent, &mut replay, timeline) {
+                self.check_access(sent, &replay.reads(&sent.step), timeline, at).map_err(wrong)?;
+            }
             let told = sent.told.as_ref().map(|(answer, _)| answer);
             if matches!(told, Some(Err(code)) if !is_modelled(code)) {
                 continue;
@@ -160,6 +164,18 @@ impl Transcript {
             }
         }
         Ok(replay.tables)
+    }
+
+    /// Whether its denial may stand for something that was checked again after a second's wait: a
+    /// result under a policy that has been altered, or an error, which may quote a row of any table.
+    fn is_withheld_late(&self, sent: &Sent, replay: &mut Replay<'_>, timeline: &Timeline) -> bool {
+        let Some((Err(code), now)) = &sent.told else { return false };
+        if code != "42501" || !sent.is_late || self.role != Role::Clerk {
+            return false;
+        }
+        let oldest = self.oldest_access(sent);
+        sent.step.is_under_policy() && timeline.has_altered_policy(oldest, *now)
+            || timeline.has_revoked(oldest, *now, &[0, 1]) && replay.would_fail(&sent.step)
     }
 
     /// The privileges and policies that a query may have gone by: any in force while it ran.
