@@ -162,8 +162,10 @@ impl Draw<'_> {
             Theme::Expired if self.administers() => vec![Step::AdvanceHorizon(self.commit)],
             Theme::Expired => {
                 let expired = Step::Select(table, Query::Sum, When::AsOf(self.first));
-                let shown = Step::Select(table, Query::Sum, When::Now);
-                let caught = vec![self.write(), shown, Step::Savepoint, expired, Step::Release];
+                let mut caught = vec![self.write(), Step::Savepoint, expired, Step::Release];
+                if self.rng.random_ratio(3, 4) {
+                    caught.insert(1, Step::Select(table, Query::Sum, When::Now));
+                }
                 block([self.perhaps_several(Self::statement), caught].concat())
             }
             Theme::LateSyncs if self.administers() => {

@@ -33,7 +33,8 @@ pub type Lines = Vec<String>;
 #[derive(Debug, Default)]
 pub struct Response {
     pub answers: Vec<Lines>,
-    /// When each of them began and ceased to leave its projection. Empty for a client that reads slowly.
+    /// When the first and the last row of each left its projection, or else its tag. Empty for a
+    /// client that reads slowly.
     pub left_at: Vec<[Time; 2]>,
     /// It belongs to the first statement with no answer.
     pub error: Option<Refusal>,
@@ -99,8 +100,8 @@ pub struct Replies {
     /// Those of the next answer, and whether it is a `COPY ... TO`.
     rows: Lines,
     is_copying_out: bool,
-    /// When the first of those rows left.
-    first_row_at: Option<Time>,
+    /// When the first and the last of those rows left.
+    rows_left_at: Option<[Time; 2]>,
     response: Response,
 }
 
@@ -120,8 +121,9 @@ impl Replies {
     /// The response to the last flight, once all of it is among the unread bytes.
     pub fn take_response(&mut self) -> Option<Response> {
         while let Some(message) = Message::parse(&mut self.unread).expect("a message is whole") {
-            if matches!(message, Message::DataRow(_)) && self.rows.is_empty() {
-                self.first_row_at = self.left_at;
+            if matches!(message, Message::DataRow(_) | Message::CopyData(_)) {
+                let earlier = self.rows_left_at.filter(|_| !self.rows.is_empty());
+                self.rows_left_at = self.left_at.map(|now| [earlier.map_or(now, |it| it[0]), now]);
             }
             if self.hear(message).unwrap_or_else(|it| panic!("{it}, with {:?} due", self.due)) {
                 return Some(std::mem::take(&mut self.response));
@@ -223,7 +225,7 @@ impl Replies {
 
     fn complete(&mut self, tag: &str) -> Result<(), Malformed> {
         let (rows, width) = (std::mem::take(&mut self.rows), std::mem::take(&mut self.width));
-        let first_row_at = self.first_row_at.take().filter(|_| !rows.is_empty());
+        let rows_left_at = self.rows_left_at.take().filter(|_| !rows.is_empty());
         let (width, label) = match self.due.front() {
             Some(Due::Answer { columns, label }) => {
                 (columns.as_ref().map_or(width, Vec::len), label.as_ref())
@@ -239,7 +241,7 @@ impl Replies {
             None if count.is_none_or(|count| count == rows.len()) => rows,
             None => Err(format!("{} rows had the tag {tag}", rows.len()))?,
         });
-        self.response.left_at.extend(self.left_at.map(|end| [first_row_at.unwrap_or(end), end]));
+        self.response.left_at.extend(self.left_at.map(|now| rows_left_at.unwrap_or([now; 2])));
         if tag == "DEALLOCATE ALL" {
             self.statements.clear();
         }

@@ -74,13 +74,10 @@ impl Ledger {
         let TryId { request, number } = exchange.attempt;
         let transcript = &mut self.requests[request].tries[number];
         let (role, is_alone) = (transcript.role, transcript.sent.len() == 1);
-        // A result is not withheld for what its own transaction takes away.
-        let alters = transcript.has(|step| matches!(step, Step::Alter(..)));
         let waiting = transcript.sent.iter_mut().filter(|sent| sent.told.is_none());
         for (place, (sent, lines)) in waiting.zip(&exchange.response.answers).enumerate() {
             if let Some(&[began, ended]) = exchange.response.left_at.get(place)
                 && sent.step.shows_rows()
-                && !alters
             {
                 let known_by = |left| {
                     let returned = self.returned.iter().rfind(|it| it.0 + LONGEST_HOLD < left);
@@ -88,9 +85,9 @@ impl Ledger {
                 };
                 sent.known.access = sent.known.access.max(known_by(ended).access);
                 // A result whose first rows have left finishes, wherever the horizon moves.
-                if matches!(sent.step, Step::Select(_, query, When::AsOf(_)) if query.start().is_none())
-                {
-                    sent.known.horizon = sent.known.horizon.max(known_by(began).horizon);
+                let horizon = known_by(began).horizon;
+                if matches!(sent.step, Step::Select(_, _, When::AsOf(at)) if at < horizon) {
+                    sent.known.horizon = sent.known.horizon.max(horizon);
                 }
             }
             sent.told = Some((Ok(lines.clone()), self.known.commit));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use daybook_format::Position;
 
+use super::refusals::is_modelled;
 use super::tables::{Answer, TableId, Tables};
 use super::timeline::Timeline;
 use super::views::Sight;
@@ -36,10 +37,12 @@ impl<'a> Replay<'a> {
         Ok(lines)
     }
 
-    /// Whether the tables give this step an error. They stay as they are.
+    /// Whether the tables give this step a broken constraint or a bad cast, both of which quote a row.
+    /// They stay as they are.
     pub fn would_fail(&mut self, step: &Step) -> bool {
         let tables = self.tables.clone();
-        let fails = (step.writes() || matches!(step, Step::Select(..))) && self.run(step).is_err();
+        let fails = (step.writes() || matches!(step, Step::Select(..)))
+            && self.run(step).is_err_and(|code| is_modelled(&code));
         self.tables = tables;
         fails
     }
