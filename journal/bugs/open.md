@@ -6,11 +6,11 @@
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
-| S99 | Nothing. Hiding the whole text of a statement that did not parse would end it |
 | H43 | Designs were weighed, and none was built |
 | R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Two mends of the checks were written, and lost with their branch. The simulator still misses a planted W233: see [the ambush](../../experiments/stored-error-ambush/README.md). Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
 | R143 | Nothing. It is in 0.6.0 too. Storing a digest of the rows that were looked up would end it, and the simulator's allowance for it |
 | R144, R145, R146 | Nothing |
+| R147 | Nothing. [Its file](R147-synced-read-waits-for-claim.md) weighs refusing clients until the claim has committed. It can fail `stale-after` in a storm, whose rule was left strict |
 | R142 | They are the price of [running the request again](../straight-path.md) |
 | H49, a slow projection's rows | [Two ways](../slow-projection.md) of making it give way failed its own writers, and were taken out |
 | R87, a rerun at `COMMIT` | Queueing it failed ordinary commits, and was undone |
@@ -25,11 +25,9 @@ With no script that fails:
 - In [the first run past a billion entries](../large-runs.md), a projection sent its clients away for a second. Two locks that can cause that are mended, and others like them remain.
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
-- `greedy_statements_are_refused_within_the_limit` failed once on an overloaded machine, because one statement of its crowd was answered. From reading, a constant that fails for lack of memory is marked as failing, and its parents are then folded from the inside, which needs little memory. That is not confirmed.
 - Seed 614 missed the bound on catching up, on a build that is gone. The wait before asking again for a part of a long entry is suspected.
 - In the ageing run, a projection's memory rose from 390 to about 1,000 MB beside a store of 13 MB. The cause was not found.
 - The simulator's runs did not catch the planted form of S96, or `sql-error-displaces-savepoint`, in seven or eight minutes each on a busy machine. It runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup.
-- The fault tests allow `XX001` from a damaged projection until it is rebuilt. After a repair of one file, that allowance lasts for the rest of the run.
 - `mending_stalls_both_archives` can fail on a busy machine. [It waits for about a thousand requests in a row](../mending-short-parts.md).
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
