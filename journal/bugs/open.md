@@ -26,7 +26,7 @@ With no script that fails:
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
 - Seed 614 missed the bound on catching up, on a build that is gone. The wait before asking again for a part of a long entry is suspected.
-- In the ageing run, a projection's memory rose from 390 to about 1,000 MB beside a store of 13 MB. The cause was not found.
+- No ageing run has passed. A projection's memory levels off near 1 GB once its cache is full, which is over twice its live heap. [The journal](../ageing.md#memory) has the trace, and two trials against a log replica's peak at each trim.
 - The simulator's runs did not catch the planted form of S96, or `sql-error-displaces-savepoint`, in seven or eight minutes each on a busy machine. It runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup.
 - `mending_stalls_both_archives` can fail on a busy machine. [It waits for about a thousand requests in a row](../mending-short-parts.md).
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
