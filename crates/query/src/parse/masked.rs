@@ -15,14 +15,8 @@ const MAX_READ_BYTES: usize = 32 << 10;
 /// a name. It can still bind as an alias, so this gives `None` if a name looks like a part of one.
 pub fn without_constants(sql: &str, max_bytes: usize) -> Option<String> {
     let tokens = first_tokens(sql);
-    let is_joined = |pair: &[TokenWithSpan]| match (&pair[0].token, &pair[1].token) {
-        (Token::Word(word), other) | (other, Token::Word(word)) => {
-            word.keyword == Keyword::NoKeyword && is_constant(other)
-        }
-        _ => false,
-    };
     let is_odd = |it: &TokenWithSpan| matches!(&it.token, Token::Word(word) if !is_plain(word));
-    if tokens.windows(2).any(is_joined) || tokens.iter().any(is_odd) {
+    if tokens.windows(2).any(is_joined) || has_bare_alias(&tokens) || tokens.iter().any(is_odd) {
         return None;
     }
     let mut shown = String::new();
@@ -59,6 +53,29 @@ fn first_tokens(sql: &str) -> Vec<TokenWithSpan> {
         tokens.pop();
     }
     tokens
+}
+
+/// Whether a word touches a constant. A keyword counts too, since it may be a surname.
+fn is_joined(pair: &[TokenWithSpan]) -> bool {
+    let touches = |word: &Token, other| matches!(word, Token::Word(_)) && is_constant(other);
+    touches(&pair[0].token, &pair[1].token) || touches(&pair[1].token, &pair[0].token)
+}
+
+/// Whether the word after a constant may be its alias, and so the rest of it, as in `'O' Day`.
+fn has_bare_alias(tokens: &[TokenWithSpan]) -> bool {
+    let solid = tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+    solid.clone().zip(solid.skip(1)).any(|(before, after)| {
+        matches!(after, Token::Word(word) if is_constant(before) && !goes_on(word))
+    })
+}
+
+/// Whether it continues an expression or starts a clause.
+fn goes_on(word: &Word) -> bool {
+    const WORDS: &str = "AND AS ASC AT BETWEEN COLLATE CROSS DESC ELSE END ESCAPE EXCEPT FETCH \
+        FOLLOWING FOR FROM FULL GROUP HAVING ILIKE IN INNER INTERSECT IS JOIN LEFT LIKE LIMIT NOT \
+        NULLS OFFSET ON OR ORDER PRECEDING RETURNING RIGHT ROW ROWS SIMILAR THEN UNION WHEN WHERE \
+        WINDOW";
+    word.quote_style.is_none() && WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(&word.value))
 }
 
 /// Whether it is quoted, or has only letters, digits and underscores. The parser takes any other

@@ -40,6 +40,10 @@ const QUOTES: &[(&str, &str)] = &[
     ("'a'\n'", "'"),
     ("'O'", ""),
     ("'O'", "'"),
+    ("'O' ", ""),
+    ("'O' ", " --'\n"),
+    ("'O'/**/", ""),
+    ("12 ", ""),
     ("'a\\'", "'"),
     ("1", ""),
     ("0x", ""),
@@ -59,7 +63,8 @@ const COMMENTS: &[(&str, &str)] = &[
     ("/* ", ""),
 ];
 const SPACES: &[&str] = &["", "", "", "", " ", "\n", "\u{a0}", "\u{feff}", "\u{200b}", "\u{3000}"];
-const MARKERS: &[&str] = &["zq", "zq zq", "zq, zq", "7391", "zq_7391"];
+/// `Day` is a surname and a keyword.
+const MARKERS: &[&str] = &["zq", "zq zq", "zq, zq", "7391", "zq_7391", "Day"];
 
 fn pick<T: Copy>(random: &mut ChaCha8Rng, among: &[T]) -> T {
     among[random.next_u32() as usize % among.len()]
@@ -94,7 +99,8 @@ async fn no_marker_in_a_constant_a_comment_or_a_malformed_token_is_shown() {
             _ => _ = admin.query_with(&sql, &[]).await,
         }
         let seen = say(ops, SEEN).await.concat().to_lowercase();
-        assert!(!seen.contains("zq") && !seen.contains("7391"), "{sql:?} showed {seen:?}");
+        let leaks = ["zq", "7391", "day"].iter().any(|it| seen.contains(it));
+        assert!(!leaks, "{sql:?} showed {seen:?}");
         whole += usize::from(seen.contains('?'));
     }
     assert!(whole > 400, "only {whole} were shown");
@@ -112,6 +118,15 @@ async fn a_statement_whose_names_are_not_known_shows_only_its_first_keywords() {
     for (sql, expected) in [
         ("SELECT \u{a0}5551234", "| SELECT ..."),
         ("SELECT 'O'Brien", "| SELECT ..."),
+        ("SELECT 'O'Day", "| SELECT ..."),
+        ("SELECT 'O' Day", "| SELECT ..."),
+        ("SELECT 'the Joneses' dog", "| SELECT ..."),
+        ("SELECT 'O'As x", "| SELECT ..."),
+        ("SELECT Date'2020-01-01'", "| SELECT ..."),
+        (
+            "SELECT CASE WHEN true THEN 'a' ELSE 'b' END, 1 AS n ORDER BY 1 DESC LIMIT 1 OFFSET 0",
+            "| SELECT CASE WHEN ? THEN ? ELSE ? END, ? AS n ORDER BY ? DESC LIMIT ? OFFSET ?",
+        ),
         ("create table made (a TEXT DEFAULT 'zq')", "| CREATE TABLE ..."),
         (
             "SELECT count(*)>-1, 'a'||'b' FROM patient p",
