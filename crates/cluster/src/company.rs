@@ -92,7 +92,8 @@ impl ClientAuthority {
             return lists_path
                 .map_or(Ok(None), |_| Err(ClusterError::invalid(home.config_path(), why)));
         };
-        let (roots, lists) = (all_in(&roots_path)?, lists_path.as_deref().map(all_in).transpose()?);
+        let roots = all_in(&roots_path, "CERTIFICATE")?;
+        let lists = lists_path.as_deref().map(|it| all_in(it, "X509 CRL")).transpose()?;
         let own = CertificateDer::from_pem_slice(&read(&home.ca_path(), false)?)
             .map_err(|why| ClusterError::invalid(&home.ca_path(), why))?;
         let judge = Authority::new(&roots, lists.as_deref(), &own).map_err(|why| {
@@ -109,9 +110,41 @@ impl PartialEq for ClientAuthority {
     }
 }
 
-fn all_in<T: PemObject>(path: &Path) -> Result<Vec<T>, ClusterError> {
-    let all: Result<_, _> = T::pem_slice_iter(&read(path, false)?).collect();
+/// `label` is what the first line of a PEM block calls a `T`.
+fn all_in<T: PemObject>(path: &Path, label: &str) -> Result<Vec<T>, ClusterError> {
+    let text = read(path, false)?;
+    check_nothing_is_skipped(&String::from_utf8_lossy(&text), label)
+        .map_err(|why| ClusterError::invalid(path, why))?;
+    let all: Result<_, _> = T::pem_slice_iter(&text).collect();
     all.map_err(|why| ClusterError::invalid(path, why))
+}
+
+/// The PEM reader skips whatever it does not know, and a list that is skipped revokes nothing.
+/// So only whole blocks with this label may be there, and remarks between them.
+fn check_nothing_is_skipped(text: &str, label: &str) -> Result<(), String> {
+    if text.bytes().any(|it| it.is_ascii_control() && !it.is_ascii_whitespace()) {
+        return Err("a part of it is not text, and may be in DER form; convert it to PEM".into());
+    }
+    let [begin, end] = ["BEGIN", "END"].map(|it| format!("-----{it} {label}-----"));
+    let stray = || Err(format!("it has a block that is not between {begin} and {end}"));
+    let mut is_inside = false;
+    for line in text.replace(&end, &format!("{end}\n")).split(['\n', '\r']).map(str::trim) {
+        if line == if is_inside { &end } else { &begin } {
+            is_inside = !is_inside;
+        } else if line.contains("-----BEGIN")
+            || line.contains("-----END")
+            || !is_inside && starts_der_in_base64(line)
+        {
+            return stray();
+        }
+    }
+    if is_inside { stray() } else { Ok(()) }
+}
+
+/// Certificates and lists are sequences, whose first byte gives an `M`.
+fn starts_der_in_base64(line: &str) -> bool {
+    let is_digit = |it: u8| it.is_ascii_alphanumeric() || b"+/=".contains(&it);
+    line.len() >= 60 && line.starts_with('M') && line.bytes().all(is_digit)
 }
 
 fn may_serve(certificate: &CertificateDer<'_>) -> bool {
@@ -139,4 +172,64 @@ fn read(path: &Path, is_secret: bool) -> Result<Vec<u8>, ClusterError> {
     }
     let text = String::from_utf8_lossy(&bytes);
     Ok(text.replace('\u{feff}', "").replace("-----BEGIN", "\n-----BEGIN").into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BODY: &str = "MIHGMG4CAQEwCgYIKoZIzj0EAwIwDzENMAsGA1UEAwwEcm9vdBcNMjcwMTA5MTMw";
+    const REMARKS: &str = "Certificate Revocation List (CRL):\n\tIssuer: CN = Zürich\n    \
+        30:45:02:21:00:c1:5e:0b:7a:11:09:fe:30:45:02:21:00:c1:5e:0b:7a:11:\n# --------\n";
+
+    fn block(label: &str) -> String {
+        format!("-----BEGIN {label}-----\n{BODY}\n-----END {label}-----\n")
+    }
+
+    fn count<T: PemObject>(parts: &[&[u8]], label: &str) -> Result<usize, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, parts.concat()).unwrap();
+        all_in::<T>(file.path(), label).map(|all| all.len()).map_err(|why| why.to_string())
+    }
+
+    fn reads_all_or_refuses<T: PemObject>(label: &str, other: &str) {
+        let good = block(label);
+        for first in [
+            format!("{REMARKS}{good}{REMARKS}"),
+            format!("{}{REMARKS}", good.trim_end()),
+            format!("\u{feff}{good}\u{feff}"),
+            good.replace('\n', "\r\n"),
+            good.trim_end().into(),
+        ] {
+            assert_eq!(count::<T>(&[first.as_bytes(), good.as_bytes()], label), Ok(2), "{first}");
+        }
+        let der = b"\x30\x81\xc6\x30\x6e\x02\x01\x01\x30\x0a\x06\x08".to_vec();
+        let wide = Vec::from_iter(good.encode_utf16().flat_map(u16::to_le_bytes));
+        for (bad, cause) in [
+            (der, "DER"),
+            (wide, "not text"),
+            (block(other).into(), label),
+            (block("PKCS7").into(), label),
+            (block(&format!("TRUSTED {label}")).into(), label),
+            (good.replace("-----", "----").into(), label),
+            (good.split_once('\n').unwrap().1.into(), label),
+            (good.split_once("-----END").unwrap().0.into(), label),
+            (format!("{BODY}\n").into(), label),
+        ] {
+            for parts in [[good.as_bytes(), &bad], [&bad, good.as_bytes()]] {
+                let found = count::<T>(&parts, label);
+                assert!(found.as_ref().is_err_and(|why| why.contains(cause)), "{found:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn nothing_but_remarks_is_skipped_among_revocation_lists() {
+        reads_all_or_refuses::<CertificateRevocationListDer>("X509 CRL", "CERTIFICATE");
+    }
+
+    #[test]
+    fn nothing_but_remarks_is_skipped_among_authorities() {
+        reads_all_or_refuses::<CertificateDer>("CERTIFICATE", "X509 CRL");
+    }
 }
