@@ -252,3 +252,15 @@ The narrowest form also requires that the request was an `AS OF` read which took
 No older assertion was removed. Work in parts has a check of its own in place of the one for a transaction that wrote nothing.
 The new rule for held results skips every transaction that alters a table, and so excuses it from other sessions' revokes too. P290 excuses only its own batch's changes.
 It also skips the horizon for a history that names its start. The narrowest form leaves out only the positions that the request itself wrote, and goes by `oldest_named`.
+
+### What was done about the checks in Python
+
+| Check | Change | Why it is as strict |
+|---|---|---|
+| `read-log-refusals` | A refusal without a text counts only for an `AS OF` read that took at least 995 ms, and whose one record has its role and projection | It accepts a subset of what it did. `tamper.py` has two more cases: a quick read, and one without `AS OF`. The order of the two records' entries is still not checked |
+| `idle_locks_stall_leader` | The clerk has a lease of 2 s | Its locks expire during the wait again. No limit or assertion moved |
+| `LEASE_SECONDS` in `tests/faults/timing.py` | It stays at 1.9 s, and is now named `BRIEF_LOCKER_SECONDS` | It judges the same lockers as before, so it is **still weaker than P19** |
+| `monitored.rs` | A marker that is a keyword, and four more misquotings | Additions. The same seed now draws other statements, and the old markers are still looked for |
+
+The 1.9 s was not raised, because the rule could then fail by chance. A transaction also loses its locks when the leader has not heard from its projection for a second, which a crowded machine can cause with no fault.
+The error does not say which of the two happened, and the lockers that take over 1.9 s are the likeliest to have met such a stall. No run with the higher limit was made.

@@ -11,6 +11,9 @@ A statement that holds over 2 MiB is refused when all statements together pass t
 | Folding constants | A term was marked as failing, and its parents were then folded from the inside, which needs little memory. The answer was right, but it was not the refusal that the test expects |
 | A formula's constant that needs its time zone | It was left without the zone. This was read in the code. The test has the case, but did not hit it |
 
+**It stored wrong values too.** A tester, a model, had clients write a computed count while others took the memory. A build from before the fix committed 23 wrong rows of 2,921, and one with the fix 0 of 2,814.
+Release 0.6.0 stored 0 wrong rows of 7,621, and its rule for dates applied only to a plain column. No build dropped the view in those runs, so they say nothing of that case. [The report](../testers-0.7.0-fourth.md) has the rest.
+
 **A wrong guess.** The suspicion was that folding could give a wrong answer. It cannot, since a failing term keeps no error and is worked out again.
 
 **Fix.**

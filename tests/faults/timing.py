@@ -28,8 +28,9 @@ TOLERANCE_SECONDS = 0.1
 CLOCK_SECONDS = TOLERANCE_SECONDS + 0.05
 #: Where all share one right clock, only the estimate of its origin can be off.
 ONE_CLOCK_SECONDS = 0.025
-#: The least that `FOR UPDATE` holds its rows.
-LEASE_SECONDS = 1.9
+#: Only a locker this brief is judged, though its lease is longer. On a busy machine a slower one may
+#: have met a projection that was silent for a second, which rightly ends its locks.
+BRIEF_LOCKER_SECONDS = 1.9
 #: A commit may wait a second longer for each this many bytes of its entry.
 BYTES_A_SECOND = 2 << 20
 #: A sample that took this long shows a node that was paused or out of the client's reach.
@@ -183,7 +184,7 @@ def queues(history: History, findings: Findings, slack: float) -> None:
     for operation in filter(takes_locks, history.operations):
         began, ended = operation.began - 1 - slack, operation.ended + 1
         undisturbed = any(healed < began and ended < until for healed, until in calm)
-        brief = operation.ended - operation.began < LEASE_SECONDS
+        brief = operation.ended - operation.began < BRIEF_LOCKER_SECONDS
         if undisturbed and brief and terms.before(began) == terms.before(ended):
             rows = {*operation.steps[0].params, *(params[0] for _, params in operation.steps)}
             deadlocked = len(rows) > 1 and "deadlock" in operation.message

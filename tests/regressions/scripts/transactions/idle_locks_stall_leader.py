@@ -25,6 +25,7 @@ def prepare(c: Cluster, rows: int) -> psycopg.Connection:
         admin.execute(
             "CREATE ROLE clerk LOGIN PASSWORD 'a long password'; GRANT SELECT, UPDATE ON own TO clerk"
         )
+        admin.execute("ALTER ROLE clerk SET daybook.lock_lease = '2s'")
     time.sleep(1)
     return c.connect(user="clerk", password="a long password")
 
