@@ -40,7 +40,12 @@ pub fn opening_keywords(sql: &str) -> String {
         Token::Word(word) if word.keyword != Keyword::NoKeyword => Some(word.value.to_uppercase()),
         _ => None,
     });
-    Vec::from_iter(keywords).join(" ")
+    let mut keywords = Vec::from_iter(keywords);
+    // A value may stand there, and one that lacks its quotes may be a keyword.
+    if keywords.first().is_some_and(|it| it == "SELECT") {
+        keywords.truncate(1);
+    }
+    keywords.join(" ")
 }
 
 fn first_tokens(sql: &str) -> Vec<TokenWithSpan> {

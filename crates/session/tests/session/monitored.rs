@@ -119,6 +119,7 @@ async fn a_statement_whose_names_are_not_known_shows_only_its_first_keywords() {
         ("SELECT \u{a0}5551234", "| SELECT ..."),
         ("SELECT 'O'Brien", "| SELECT ..."),
         ("SELECT 'O'Day", "| SELECT ..."),
+        ("SELECT Day", "| SELECT ..."),
         ("SELECT 'O' Day", "| SELECT ..."),
         ("SELECT 'the Joneses' dog", "| SELECT ..."),
         ("SELECT 'O'As x", "| SELECT ..."),
