@@ -12,12 +12,13 @@
 //! Logins have threads of their own, since a handshake costs as much as dozens of requests, and
 //! thousands may come at once.
 
+mod awake;
 mod line;
 mod need;
 mod overload;
 
 use std::io;
-use std::iter::repeat_with;
+use std::iter::{once, repeat_with};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -27,6 +28,7 @@ use daybook_wire::{Client, Habit, Server};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use self::awake::Awake;
 use self::line::{Line, Turn, Usage};
 use self::need::{Need, Shares};
 use crate::clock::RunningTime;
@@ -43,15 +45,25 @@ pub(crate) fn runtime(name: &str, slice: Slice) -> io::Result<Runtime> {
     runtime_of(1, name, slice)
 }
 
+/// Its [`Awake`] means something only if it has one thread.
 fn runtime_of(threads: usize, name: &str, slice: Slice) -> io::Result<Runtime> {
+    let awake = Awake::start();
+    let (starting, parking) = (Arc::clone(&awake), Arc::clone(&awake));
     Builder::new_multi_thread()
         .worker_threads(threads)
         .max_blocking_threads(MAX_WAITING_THREADS)
         .thread_name(name)
         .thread_stack_size(8 << 20)
-        .on_thread_start(move || slice.take())
-        // Only the thread that runs the tasks parks, so long statements' threads keep no blocks.
-        .on_thread_park(daybook_memory::recycle_here)
+        .on_thread_start(move || {
+            slice.take();
+            starting.attach();
+        })
+        .on_thread_park(move || {
+            // Only the thread that runs the tasks parks, so long statements' threads keep no blocks.
+            daybook_memory::recycle_here();
+            parking.sleep();
+        })
+        .on_thread_unpark(move || awake.wake())
         .enable_all()
         .build()
 }
@@ -144,11 +156,12 @@ impl ClientThreads {
 
     async fn follow_load(self: Arc<Self>) {
         let mut need = Need::new(self.writers.threads.len(), self.readers.threads.len());
-        let worked = || -> Vec<Duration> {
-            let threads = self.writers.threads.iter().chain(&self.readers.threads);
-            let threads = [&self.links].into_iter().chain(threads);
-            threads.map(|it| it.runtime.metrics().worker_total_busy_duration(0)).collect()
-        };
+        let mut awake = Vec::new();
+        for thread in once(&self.links).chain(&self.writers.threads).chain(&self.readers.threads) {
+            let Some(time) = Awake::of(&thread.runtime).await else { return };
+            awake.push(time);
+        }
+        let worked = || Vec::from_iter(awake.iter().map(|it| it.total()));
         // This task is on the links' thread.
         let (mut before, mut running) = (worked(), RunningTime::start());
         loop {
