@@ -122,7 +122,9 @@ Requests failed in three of the new build's four runs (1, 4 and 2 of about four 
 | The same in a pipelined `BEGIN` | 147,580 | 18 / 49 | 14 / 1,835 |
 | The same with four round trips | 44,586 | 58 / 260 | 54 / 1,643 |
 
-That minute missed every limit. It answered 100,685 lookups a second, but never cleared the backlog of its cold start. One request failed, the leader changed once, and the comparison ended 80 s behind.
+0.6.0 had one run at 25,000 a second, whose writes took 50 / 121. Its pings took 8 to 19 ms, since every log replica's host stole over 2 cores, so it cannot be compared.
+
+The minute missed every limit. It answered 100,685 lookups a second, but never cleared the backlog of its cold start. One request failed, the leader changed once, and the comparison ended 80 s behind.
 
 ## A projection that read its disk kept one thread
 
@@ -138,3 +140,72 @@ A request that must read the disk hands its thread's other work to a spare, and 
 With seven years of records, most reads miss the cache, so this would be the usual state. The benchmark's stores fit in memory, which hides it.
 
 **Wrong guesses.** I expected the leader's thread to fill first. I then blamed the feeds, since up to 8 of the 12 had gathered on one follower. But that follower's threads were half idle: the projections had rightly left the followers whose hosts stole most.
+
+### The cure, by itself
+
+A thread now counts as busy whenever it is not asleep, whichever thread has its work. So the wait for a spare counts too.
+
+| Option | Why or why not |
+|---|---|
+| Use the time of the clients' own turns, which is counted already | It has each wait for the disk in it, although a spare serves the others meanwhile, and it leaves out the links' work |
+| Never hand over for a short read | Nobody knows beforehand that a read will be short |
+| Read the disk without blocking | It would also remove the hand-over's cost, but every cursor of the store would have to be able to stop and go on |
+| **Count sleep, and take the rest as work** | Chosen. It is two readings of the clock for each sleep |
+
+A second cluster of the same shape ran `4c016af4` with and without that change, in turn on the same folders, with the load of saturation. Both were built without link-time optimisation.
+A *warm* run is 12 s after a restart, with the store's files read beforehand. A *cold* run is 7 s during which each projection's page cache is emptied every second, as a stand-in for a store far larger than memory.
+
+| Thousands a second | Before | After | Ratio of medians |
+|---|---|---|--:|
+| Cold: writes | 62.7, 63.3, 60.0 | 161.9, 154.2, 133.7 | 2.5 |
+| Cold: lookups | 7.2, 6.5, 5.1 | 34.1, 25.3, 24.4 | 3.9 |
+| Warm: writes | 105.6, 222.5, 202.9 | 167.3, 249.5, 213.0 | 1.05 |
+| Warm: lookups | 10.8, 22.2, 20.3 | 16.7, 22.7, 19.8 | 0.97 |
+| Writes in the 15 s after a restart with an empty page cache, once | 191.7 | 218.4 | |
+
+The warm difference is within the noise. In the last row, seconds 1 to 9 gave 77 to 95 before and 178 to 213 after. The old build was then warm, and faster: 237 to 305 in its last five seconds, against 223 to 261.
+The first pair of each kind had different leaders, since the chosen one's host stole 5 cores. No answer was wrong. Requests failed only in the warm runs: 165, 1 and 165 before, and 7, 1 and 3 after.
+
+**What it costs.** A cold cluster now goes fast enough for its slowest projections to fall behind, as a warm one does. They sent away 8,700 to 28,800 connections in those runs, where none had been before.
+It was not timed on one machine.
+
+### The table again
+
+| What | Took | The limit |
+|---|--:|--:|
+| A write at 25,000 a second, for 30 s | 13.9 / 78 | 6.2 |
+| A lookup beside those | 9.0 / 53 | 4.2 |
+| Writes a second, saturated and warm, in the median run | 213,000 | 500,000 |
+
+At 25,000 the projections' hosts stole 21% of their cores, against 13% before, and the nodes' folders were on another file system. The old build was not run there.
+A write waited 1.0 / 4.2 to be sent, 0.3 for its batch, and 4.0 / 6.0 for a majority. The change is not meant to touch those, nor the preload, whose phases were not taken again.
+
+| Projections, in the second pair | Daybook | The tunnel | Other system work | On disk | Stolen | Idle | Queued | A request's wait inside | Of that, for the log |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cold, before | 20 | 5 | 7 | 3 | 20 | 46 | 0.7 | 231 | 13 |
+| Cold, after | 42 | 7 | 6 | 2 | 23 | 20 | 10.9 | 97 | 64 |
+| Warm, after | 35 | 7 | 6 | 0 | 12 | 41 | 1.7 | 87 | 86 |
+
+### The leader loses power
+
+With the change, at 70,000 a second from 3,000 connections, the leader's machine lost its unsynced writes and its marker, and started again 3 s later. It was confirmed 0.9 s after that.
+The longest write of that second took 252 ms, and those of the other 52 seconds took 86 to 254. No request failed, no connection was lost, and none of 530,753 answers was wrong.
+The lookups' slowest 1% was 2.9 s over the whole run, and I did not find out why.
+
+## Tried, and not kept: lending batches as they travelled
+
+A saturated follower spends 0.6 to 0.9 of a core compressing entries again for projections that fetch them. [A patch](../experiments/lend-packed/README.md) lends the batches in memory unchanged.
+Its two warm runs did 57,837 and 106,641 a second. The leader's host stole 2.7 and 4.6 cores in them, so they say little about the patch. It showed no gain, and was left out.
+
+## What stands in the way of twice the limit
+
+A write and a lookup at 25,000 a second were within twice their limits on the first cluster, and just outside on the second. Saturation needs 250,000, and the best run did 249,534. These are in the way, in order.
+
+| Obstacle | The measurement | What might cure it |
+|---|---|---|
+| **Nothing slows small writes down for a projection that is behind.** The fastest ones set the rate, the slowest fall behind and send their clients away, and those log in elsewhere | 5,500 to 32,000 connections were lost in every warm run. Logins took up to 0.36 of a core on each projection, and 0.4 on each load machine | Let the leader's brake hold small proposals too while several projections are behind, or send away only a share of the clients |
+| **A fetch is too slow to catch up at this rate** | A projection with no clients lost ground at 210,000 a second. Once the load had ended, it took about 90,000 entries a second | The fetch yields to any delay over 2 ms, and idle pings here varied by more. That is a guess: its budget was not recorded |
+| **Feeds can gather on a slow leader, and stay.** Its link then stops the cluster | In two of eight warm runs, 8 and 12 feeds ended on the leader. With 12, it sent 121 MB a second for only 58,000 writes, a commit took 441 ms, and every follower was 20,000 entries behind, so none looked better | A leader that refuses feeds beyond a few while a majority of followers answers |
+| **Threads wait for a core while others are idle** | A projection's writers ran for 1.2 cores and were queued for 1.0 to 1.5, with 2.4 to 3.3 cores idle | Fewer threads, [as before](bottlenecks.md#7-waiting-for-a-core), or hosts that steal nothing |
+| **A read from disk costs a hand-over** | A cold write costs 120 to 185 µs, and a warm one 60 to 70 | Reads that do not block |
+| **The leader's ordering thread** | 2.7 µs a transaction, which would fill it at about 370,000 | Hash and copy entries on another thread |
