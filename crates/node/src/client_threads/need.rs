@@ -21,6 +21,8 @@ const READING_WITH_LINKS: Limits = Limits { busy: 0.25, easy: 0.2 };
 const WRITERS: Limits = Limits { busy: 0.75, easy: 0.55 };
 /// Readers wait for one sync together, and then queue for their thread, which has stood idle meanwhile.
 const READERS: Limits = Limits { busy: 0.5, easy: 0.35 };
+/// Readers whose turns take less of the links' thread stay there, whatever else fills it.
+const FEW_READING: f64 = 0.15;
 const EASY_REVIEWS: u32 = 10;
 /// One review can find the links' thread full only because the machine stood still for a moment.
 const FULL_REVIEWS: u32 = 2;
@@ -75,7 +77,9 @@ impl Need {
         }
         if self.writers.threads > 0 {
             let may_return = links_running + readers.iter().sum::<f64>() < READERS.easy;
-            self.readers.review(readers, links_running > READERS.busy, may_return);
+            // Writers that have just been told to leave may still have filled the thread.
+            let must_leave = links_running > READERS.busy && links_reading > FEW_READING;
+            self.readers.review(readers, must_leave, may_return);
         }
         let is_full = links > WITH_LINKS.busy
             || links_reading > READING_WITH_LINKS.busy
@@ -208,6 +212,13 @@ mod tests {
     fn readers_stay_with_links_that_only_wait_for_a_core() {
         let mut need = Need::new(1, 2);
         let shares = || Shares { links: 0.9, links_running: 0.3, writers: &[1.0], ..IDLE };
+        assert_eq!([(); 4].map(|()| need.review(shares()))[1..], [(1, 0); 3]);
+    }
+
+    #[test]
+    fn a_few_readers_stay_with_links_that_writers_have_yet_to_leave() {
+        let mut need = Need::new(1, 2);
+        let shares = || Shares { links: 1.0, links_running: 0.9, links_reading: 0.08, ..IDLE };
         assert_eq!([(); 4].map(|()| need.review(shares()))[1..], [(1, 0); 3]);
     }
 

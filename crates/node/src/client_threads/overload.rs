@@ -10,8 +10,10 @@ use std::time::Duration;
 /// Writers wait this long for their thread, on average, in an overload. It is over below the second.
 const LONG_WAIT: Duration = Duration::from_micros(2500);
 const SHORT_WAIT: Duration = Duration::from_micros(1000);
-/// So many reviews in a row must agree. The backlog after a short stall is no overload.
+/// So many reviews must find long waits, with no short ones between them. The backlog after a short
+/// stall is no overload.
 const REVIEWS_TO_BEGIN: u32 = 5;
+/// So many in a row must find short ones.
 const REVIEWS_TO_END: u32 = 2;
 /// Threads that run for less than this share of the time, all together, are short of cores.
 const SCARCE_RUNNING: f64 = 0.88;
@@ -21,9 +23,12 @@ const SHARING_REVIEWS: u32 = 100;
 #[derive(Default)]
 pub struct Overload {
     is_on: bool,
-    /// Reviews in a row that speak for a change of `is_on`.
-    dissent: u32,
-    /// Reviews in a row in which writers have waited long on threads that were short of cores.
+    /// Reviews in a row that have found short waits.
+    short_reviews: u32,
+    /// Those that have found long ones, since the last that found short ones. In an overload the
+    /// queue moves between this thread, the log and the clients, so not every review finds it here.
+    long_reviews: u32,
+    /// Those of them in which the writers' threads were short of cores, since the last in which not.
     scarce_reviews: u32,
     sharing_reviews_left: u32,
 }
@@ -31,16 +36,19 @@ pub struct Overload {
 impl Overload {
     /// `running` is for the writers' own threads, if they have any.
     pub fn review(&mut self, wait: Duration, running: Option<f64>) {
-        let (dissents, enough) = match self.is_on {
-            false => (wait >= LONG_WAIT, REVIEWS_TO_BEGIN),
-            true => (wait < SHORT_WAIT, REVIEWS_TO_END),
+        let (is_short, is_long) = (wait < SHORT_WAIT, wait >= LONG_WAIT);
+        let is_scarce = running.is_some_and(|it| it < SCARCE_RUNNING);
+        let count = |reviews: u32, goes_on, counts| match goes_on {
+            true => reviews.saturating_add(u32::from(counts)),
+            false => 0,
         };
-        self.dissent = if dissents { self.dissent + 1 } else { 0 };
-        if self.dissent == enough {
-            (self.is_on, self.dissent) = (!self.is_on, 0);
-        }
-        let is_scarce = wait >= LONG_WAIT && running.is_some_and(|it| it < SCARCE_RUNNING);
-        self.scarce_reviews = if is_scarce { self.scarce_reviews + 1 } else { 0 };
+        self.short_reviews = count(self.short_reviews, is_short, true);
+        self.long_reviews = count(self.long_reviews, !is_short, is_long);
+        self.scarce_reviews = count(self.scarce_reviews, !is_short && is_scarce, is_long);
+        self.is_on = match self.is_on {
+            true => self.short_reviews < REVIEWS_TO_END,
+            false => self.long_reviews >= REVIEWS_TO_BEGIN,
+        };
         self.sharing_reviews_left = match self.is_on {
             true if self.scarce_reviews >= REVIEWS_TO_BEGIN => SHARING_REVIEWS,
             true => self.sharing_reviews_left.saturating_sub(1),
@@ -55,5 +63,26 @@ impl Overload {
     /// Whether the writers should be on the links' thread, however full that is.
     pub fn must_share(&self) -> bool {
         self.sharing_reviews_left > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether writers that are short of cores ever share, if their waits repeat these microseconds.
+    fn shares(waits: &[u64]) -> bool {
+        let mut overload = Overload::default();
+        waits.iter().cycle().take(100).any(|&wait| {
+            overload.review(Duration::from_micros(wait), Some(0.7));
+            overload.must_share()
+        })
+    }
+
+    #[test]
+    fn long_waits_add_up_across_middling_ones_and_not_across_short_ones() {
+        assert!(shares(&[3000, 3000, 1200]));
+        assert!(!shares(&[3000, 3000, 1200, 3000, 3000, 500]));
+        assert!(!shares(&[1200]));
     }
 }
