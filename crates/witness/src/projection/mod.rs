@@ -114,6 +114,7 @@ impl Agent {
     }
 
     pub fn push(&mut self, now: Time, chunk: Chunk) {
+        self.spares.note_chunk(chunk.bytes.len());
         self.writer.push(chunk);
         self.unsafe_since.push_back(now);
         self.last_push = Some(now);

@@ -11,6 +11,9 @@ use daybook_format::{LogId, Time};
 
 /// Half of the time after which a reader asks for the commit.
 const GAP: Duration = Duration::from_millis(5);
+/// A chunk this long has about seven lookups. They gain more from the first majority of all the
+/// witnesses than their shares of its messages cost.
+const SHARED_BYTES: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Spares {
@@ -24,6 +27,11 @@ impl Spares {
     pub fn replace(&mut self, logs: impl Iterator<Item = LogId>) {
         self.logs.clear();
         self.logs.extend(logs);
+    }
+
+    /// Call with each new chunk.
+    pub fn note_chunk(&mut self, bytes: usize) {
+        self.round.take_if(|_| bytes >= SHARED_BYTES);
     }
 
     /// Gives a test of whether a witness that lacks chunks may be sent them now.
@@ -66,6 +74,16 @@ mod tests {
 
     /// Pushes a chunk every `gap` µs. `delay` says when a witness answers what it is sent at some time.
     fn run(gap: u64, chunks: u64, delay: impl Fn(u8, u64) -> Option<u64>) -> Traffic {
+        run_with(1, gap, chunks, delay)
+    }
+
+    /// The same, with chunks of so many bytes.
+    fn run_with(
+        bytes: usize,
+        gap: u64,
+        chunks: u64,
+        delay: impl Fn(u8, u64) -> Option<u64>,
+    ) -> Traffic {
         let mut agent = Agent::new("proj1".into(), 1, 5, Timing::default());
         let (projection, since, lives) =
             ("proj1".into(), Timestamp(0), vec![Some(Life { ring: 1, run: 1 }); 5]);
@@ -79,7 +97,8 @@ mod tests {
         for now in (0..chunks * gap + 20_000).step_by(100) {
             let mut is_woken = Time(now) >= agent.next_flush();
             if now % gap == 0 && now < chunks * gap {
-                agent.push(Time(now), Chunk { opens_batch: now == 0, bytes: vec![0].into() });
+                agent
+                    .push(Time(now), Chunk { opens_batch: now == 0, bytes: vec![0; bytes].into() });
                 is_woken = true;
             }
             for (_, log, end) in answers.extract_if(.., |(at, ..)| *at <= now) {
@@ -118,6 +137,12 @@ mod tests {
     #[test]
     fn a_seldom_read_goes_to_all_at_once() {
         let Traffic { messages, longest_hold, .. } = run(6000, 20, by_distance);
+        assert_eq!((messages, longest_hold), ([20; 5], 0));
+    }
+
+    #[test]
+    fn a_chunk_of_many_records_goes_to_all_at_once() {
+        let Traffic { messages, longest_hold, .. } = run_with(SHARED_BYTES, 1000, 20, by_distance);
         assert_eq!((messages, longest_hold), ([20; 5], 0));
     }
 
