@@ -69,8 +69,9 @@ impl Need {
         let Shares { links, links_running, links_reading, writing, writers, readers, .. } = shares;
         // Writers would hold up many readers more than they gained.
         let has_few_readers = self.readers.threads == 0 && links_reading < READING_WITH_LINKS.busy;
-        let is_apart = self.writers.threads > 0 && has_few_readers;
-        self.overload.review(shares.writers_wait, is_apart.then_some(shares.writers_running));
+        // Writers with fewer threads than they may have are not asking for all that they could get.
+        let has_all = self.writers.threads == self.writers.most.max(1) && has_few_readers;
+        self.overload.review(shares.writers_wait, has_all.then_some(shares.writers_running));
         if self.overload.must_share() && has_few_readers {
             self.writers.threads = 0;
             return (0, 0);
@@ -255,6 +256,19 @@ mod tests {
             let counts = follow_on(cores, &mut Need::new(1, 2), load, 300);
             assert!(counts[2..].iter().all(|it| it.0 == 1), "{cores}, {load:?}: {counts:?}");
         }
+    }
+
+    #[test]
+    fn writers_that_wait_long_for_threads_with_room_keep_them() {
+        let mut need = Need::new(7, 7);
+        let shares = || Shares {
+            writing: 0.7,
+            writers: &[0.7],
+            writers_running: 0.6,
+            writers_wait: LONG_WAIT,
+            ..IDLE
+        };
+        assert_eq!([(); 20].map(|()| need.review(shares()))[1..], [(1, 0); 19]);
     }
 
     #[test]

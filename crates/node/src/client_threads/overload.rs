@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 /// Writers wait this long for their thread, on average, in an overload. It is over below the second.
-const LONG_WAIT: Duration = Duration::from_micros(2500);
+const LONG_WAIT: Duration = Duration::from_micros(1700);
 const SHORT_WAIT: Duration = Duration::from_micros(1000);
 /// So many reviews must find long waits, with no short ones between them. The backlog after a short
 /// stall is no overload.
@@ -16,7 +16,7 @@ const REVIEWS_TO_BEGIN: u32 = 5;
 /// So many in a row must find short ones.
 const REVIEWS_TO_END: u32 = 2;
 /// Threads that run for less than this share of the time, all together, are short of cores.
-const SCARCE_RUNNING: f64 = 0.88;
+const SCARCE_RUNNING: f64 = 0.97;
 /// Cores may have come free after so many reviews, so the writers try their own threads again.
 const SHARING_REVIEWS: u32 = 100;
 
@@ -34,7 +34,7 @@ pub struct Overload {
 }
 
 impl Overload {
-    /// `running` is for the writers' own threads, if they have any.
+    /// `running` is for the writers' own threads, if they have as many as they may.
     pub fn review(&mut self, wait: Duration, running: Option<f64>) {
         let (is_short, is_long) = (wait < SHORT_WAIT, wait >= LONG_WAIT);
         let is_scarce = running.is_some_and(|it| it < SCARCE_RUNNING);
