@@ -1,6 +1,6 @@
 # The figures of 0.5.0
 
-[The manual](../docs/performance.md) has the verdicts, and [earlier releases' pages](figures-0.3.0/README.md) are kept here. This is the one sitting of `cc6cddd6`, profile-guided, on 32 cores.
+[The manual](manual-0.5.0/README.md) has the verdicts, and [earlier releases' pages](figures-0.3.0/README.md) are kept here. This is the one sitting of `cc6cddd6`, profile-guided, on 32 cores.
 0.4.0 (`4021efe`) and `baseline` were plain builds. Nothing was repeated. No request failed, and no answer was wrong.
 
 ## Every long run, in order
@@ -21,7 +21,7 @@ Waits are median/slowest 1%/longest, in ms. Each is a minute, after 5 s of warmi
 | 0.5.0, five minutes | 64,000 | 5.45/11.1/57.1 | 3.23/7.28/43.5 | 40 | 0.9 | Met |
 | 0.5.0, careful with logins | 56,000 | 7.31/16/54.8 | 3.91/8.86/35.1 | 31 | 0.7 | Met |
 
-In the turns and the five minutes, 0.5.0's log replicas peaked at 530 MiB, and its projections at 948. The manual has each short run of [saturation and lookups](../docs/performance/main-job.md#saturation), and of [the leader's faults](../docs/performance/recovery.md#the-leader).
+In the turns and the five minutes, 0.5.0's log replicas peaked at 530 MiB, and its projections at 948. The manual has each short run of [saturation and lookups](manual-0.5.0/main-job.md#saturation), and of [the leader's faults](manual-0.5.0/recovery.md#the-leader).
 
 ## What they do not show
 
