@@ -19,7 +19,7 @@ from rig import Cluster, daybook, run
 CONTROL = os.environ.get("CONTROL") == "1"
 ROW, RATE = int(os.environ.get("ROW", "1_000_000")), int(os.environ.get("RATE", "50_000"))
 LIMIT = float(os.environ.get("LIMIT", 1.5 * ROW / RATE + 10))
-NEAR, FAR = "10.77.0.1", "10.77.0.2"
+NEAR, FAR = "10.94.0.1", "10.94.0.2"
 if "OWN_NETWORK" not in os.environ:
     os.environ["OWN_NETWORK"] = "1"
     os.execvp("unshare", ["unshare", "-n", sys.executable, "-u", __file__])
