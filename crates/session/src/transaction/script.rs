@@ -118,6 +118,10 @@ impl Script for Work {
             }
             self.run.get_mut().txn.forbid_rebases();
         }
+        // A run that writes nothing cannot conflict with a change of the catalog, which would make it run again.
+        if !self.run.get().txn.has_writes() && Box::pin(self.is_outdated()).await? {
+            return Ok(Finish::RunAgain);
+        }
         self.caller.check_canceled()?;
         let finish = self.propose(self.steps.len()).await?;
         if let Finish::Committed(at) = finish {
