@@ -137,11 +137,18 @@ impl Ledger {
 
     /// Whether this try has committed, and a result that waited a second for that may no longer leave.
     fn has_lapsed(&self, step: &Step, attempt: TryId, wait: Wait) -> bool {
-        let Some((own, by)) = self.requests[attempt.request].written else { return false };
-        if by != attempt.number || wait.lasted < SHORTEST_HOLD || !step.shows_rows() {
+        let (request, transcript) = (&self.requests[attempt.request], self.transcript(attempt));
+        // One that wrote no row has committed only the outcome of its id.
+        let id = transcript.id().filter(|_| transcript.has_settled_id);
+        let settled = id.and_then(|id| Some((*request.outcomes.get(id)?, attempt.number)));
+        let Some((own, by)) = request.written.or(settled) else { return false };
+        let timeline = &self.timeline;
+        // A count that comes with its commit is not checked again. A cursor makes it final sooner.
+        let is_checked =
+            step.shows_rows() || transcript.has(|it| matches!(it, Step::Declare { .. }));
+        if by != attempt.number || wait.lasted < SHORTEST_HOLD || !is_checked {
             return false;
         }
-        let (transcript, timeline) = (self.transcript(attempt), &self.timeline);
         // A horizon that the batch itself has set withholds nothing.
         let mut horizons = timeline.horizons.iter().filter(|it| *it.0 != own);
         let has_expired = matches!(*step, Step::Select(_, _, When::AsOf(at))
