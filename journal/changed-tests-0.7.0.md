@@ -264,3 +264,23 @@ It also skips the horizon for a history that names its start. The narrowest form
 
 The 1.9 s was not raised, because the rule could then fail by chance. A transaction also loses its locks when the leader has not heard from its projection for a second, which a crowded machine can cause with no fault.
 The error does not say which of the two happened, and the lockers that take over 1.9 s are the likeliest to have met such a stall. No run with the higher limit was made.
+
+## The last changes, as they landed
+
+A tester, a model, that wrote none of them read every check that changed after `00f9ceff`, up to `92f353fe`. It ran none of them. No change hides a loss or a wrong answer.
+The third reading saw some before they landed, and these rows judge their final forms. Every test that this page names exists, or is listed as deleted, replaced or renamed.
+
+| Change | Was the old check wrong? | Is the new one as strict as the promise? | Narrowest form |
+|---|---|---|---|
+| `is_withheld_late` | Yes, by P290 | Yes. It now takes only a broken constraint or a bad cast, and its unit tests have the cases that must not count | The second is still timed from the message, so a late statement of a slow batch is excused too |
+| `has_lapsed`, and a policy's zone, in `b4c14333` | Yes | As the third reading says | Keep |
+| A held result is judged by its last row, and not by its tag | Yes. The manual checks a long result before each batch of rows | Yes. An answer with no rows is still judged by its tag, and the rows of `COPY` now count | Keep |
+| Held results of a transaction that alters a table | Too loose | Stricter. The exemption is gone | Keep |
+| Held results of a history with a start | Too loose | Stricter, and as the manual, which names the `AS OF` position. A horizon that passes only the start is not judged | Keep |
+| `has_lapsed` for a request that committed only its id's outcome | Yes, by P7 | **A little wider.** It also takes an outcome that is a stored failure, where nothing was written | Leave out a try that `has_failed` |
+| `has_lapsed` for a count, in a transaction with a cursor | Yes, by P7 and P8 | **A little wider.** Any cursor in the try will do, and any step. It still needs this try's commit, 995 ms, and a lost privilege or an altered policy for that step | Require a write whose count a cursor has made final. Neither case has a unit test |
+| The write that goes on from `YD002` | Not a check | It is drawn both ways again, as the third reading asked. Those seeds draw other numbers | Keep |
+| `_was_withheld`, and its two cases in `tamper.py` | Too loose | Stricter. It accepts a subset of what it did | Keep |
+| `BRIEF_LOCKER_SECONDS` | No | Only a new name, so still **weaker than P19** | As above |
+| `idle_locks_stall_leader` | It had lost a case | Stricter | Keep |
+| `monitored.rs`, `company.rs`, `catalogs.rs`, `waiting.rs`, `runtimes.rs`, `spares.rs`, `need.rs`, `overload.rs`, `awake.rs`, and the store's `cleanup.rs` | No | Additions | Keep |
