@@ -174,8 +174,9 @@ impl Transcript {
             return false;
         }
         let oldest = self.oldest_access(sent);
-        sent.step.is_under_policy() && timeline.has_altered_policy(oldest, *now)
-            || timeline.has_revoked(oldest, *now, &[0, 1]) && replay.would_fail(&sent.step)
+        let is_altered = timeline.has_altered_policy(oldest, *now);
+        let has_lost = is_altered || timeline.has_revoked(oldest, *now, &[0, 1]);
+        is_altered && sent.step.is_under_policy() || has_lost && replay.would_fail(&sent.step)
     }
 
     /// The privileges and policies that a query may have gone by: any in force while it ran.
