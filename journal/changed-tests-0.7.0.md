@@ -267,12 +267,13 @@ The error does not say which of the two happened, and the lockers that take over
 
 ## The last changes, as they landed
 
-A tester, a model, that wrote none of them read every check that changed after `00f9ceff`, up to `92f353fe`. It ran none of them. No change hides a loss or a wrong answer.
+A tester, a model, that wrote none of them read every check that changed after `00f9ceff`, up to `6096499e`. It ran none of them. No change hides a loss or a wrong answer.
 The third reading saw some before they landed, and these rows judge their final forms. Every test that this page names exists, or is listed as deleted, replaced or renamed.
 
 | Change | Was the old check wrong? | Is the new one as strict as the promise? | Narrowest form |
 |---|---|---|---|
 | `is_withheld_late` | Yes, by P290 | Yes. It now takes only a broken constraint or a bad cast, and its unit tests have the cases that must not count | The second is still timed from the message, so a late statement of a slow batch is excused too |
+| `is_withheld_late`, for an altered policy, changed after a seed failed (`6096499e`) | In part. P182 likens a change of policy to a `REVOKE` | **Wider than the manual.** A held error may now become `42501` after a change to the policy of an unrelated table. That withholds more, and never shows more | The manual should say that any lost right withholds such an error. The system asks that only for a write's error, while the check also takes a `SELECT`'s, here and for a `REVOKE`. Take only writes, and add a unit test |
 | `has_lapsed`, and a policy's zone, in `b4c14333` | Yes | As the third reading says | Keep |
 | A held result is judged by its last row, and not by its tag | Yes. The manual checks a long result before each batch of rows | Yes. An answer with no rows is still judged by its tag, and the rows of `COPY` now count | Keep |
 | Held results of a transaction that alters a table | Too loose | Stricter. The exemption is gone | Keep |
