@@ -202,7 +202,7 @@ impl History {
     /// Starts with the rows that were live at the window's start.
     pub fn with_start(view: &View, range: &KeyRange, window: Window) -> Result<Self> {
         let whole = Self::within(view, range, Window::through(window.through))?;
-        Ok(Self { window, shows_start: true, ..whole })
+        Ok(Self { window, shows_start: true, is_sparse: false, ..whole })
     }
 
     /// Gives only the versions inside its window.
