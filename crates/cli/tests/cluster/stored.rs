@@ -15,6 +15,8 @@ use crate::harness::{Cluster, until};
 const RECORDS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 /// From 0.5.0, a record also has an archive with a snapshot, and a cluster that has been trimmed.
 const ARCHIVED: &str = "archive.tar.gz";
+/// From 0.7.0, it also has a cluster in three sites, whose `log1` was absent and excused.
+const EXCUSED: &str = "excused.tar.gz";
 
 fn records() -> Vec<PathBuf> {
     let records: Vec<_> = fs::read_dir(RECORDS).unwrap().map(|it| it.unwrap().path()).collect();
@@ -170,7 +172,11 @@ async fn a_stored_log_has_an_event_for_each_of_its_records_and_for_its_upgrade()
     for record in records() {
         let mut cluster = unpack(&record).await;
         cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
-        until("the upgrade's event", async || cluster.sql("proj1", RISEN).await.rows.pop()).await;
+        // That release's cluster began in version 8.
+        if !record.ends_with("0.7.0") {
+            until("the upgrade's event", async || cluster.sql("proj1", RISEN).await.rows.pop())
+                .await;
+        }
         let found = cluster.sql("proj1", UNMATCHED).await.rows;
         assert_eq!(found, [[Some("t".into()), Some("0".into())]], "{}", record.display());
     }
@@ -247,6 +253,24 @@ async fn a_stored_archive_restores_from_its_snapshot_and_completes_a_trimmed_log
         assert!(said.contains("started from the snapshot"), "{said}");
         cluster.start_up("").await;
         check_answers(&cluster, &record).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stored_cluster_keeps_its_excuse_and_its_sites_when_the_absent_replica_returns() {
+    let excused: Vec<_> = records().into_iter().filter(|it| it.join(EXCUSED).exists()).collect();
+    assert!(!excused.is_empty());
+    for record in excused {
+        let mut cluster = extract(&record.join(EXCUSED)).await;
+        cluster.run("verify --data daybook-data/proj1 --log daybook-data/log2").await;
+        cluster.start_up(&format!("--base-port {}", cluster.base_port)).await;
+        cluster.sql("proj1", "INSERT INTO notes VALUES ('now')").await;
+        let notes = cluster.sql("proj1", "SELECT note FROM notes ORDER BY _position").await.rows;
+        assert_eq!(notes, ["before", "after", "now"].map(|note| [Some(note.into())]));
+        let excuses = "SELECT encode(bytes, 'escape') LIKE '%site east has no power%'
+            FROM daybook.events(0) JOIN daybook.log USING (position) WHERE kind = 'excuse'";
+        assert_eq!(cluster.sql("proj1", excuses).await.rows, [[Some("t".into())]]);
+        assert!(cluster.run("status --wait 60").await.contains("north"));
     }
 }
 
