@@ -7,7 +7,10 @@
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
 | H43 | Designs were weighed, and none was built |
-| R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. Two mends of the checks were written, and lost with their branch. The simulator still misses a planted W233: see [the ambush](../../experiments/stored-error-ambush/README.md). Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
+| R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. [The last campaign](../fresh-seeds-0.7.0.md) lists the seeds that are still open. Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
+| R150 | Nothing. [Its file](R150-trims-by-replaced-settings.md) says what would help |
+| R151 | Nothing. Each list would have to be matched to the key that signed it, at every level of a chain |
+| R152 | Nothing. It was found by reading the examples |
 | R143 | Nothing. It is in 0.6.0 too. Storing a digest of the rows that were looked up would end it, and the simulator's allowance for it |
 | R144, R145, R146 | Nothing |
 | R147 | Nothing. [Its file](R147-synced-read-waits-for-claim.md) weighs refusing clients until the claim has committed. It can fail `stale-after` in a storm, whose rule was left strict |
@@ -25,9 +28,8 @@ With no script that fails:
 - In [the first run past a billion entries](../large-runs.md), a projection sent its clients away for a second. Two locks that can cause that are mended, and others like them remain.
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
-- Seed 614 missed the bound on catching up, on a build that is gone. The wait before asking again for a part of a long entry is suspected.
 - No ageing run has passed. A projection's memory levels off near 1 GB once its cache is full, which is over twice its live heap. [The journal](../ageing.md#memory) has the trace, and two trials against a log replica's peak at each trim.
-- The simulator's runs did not catch the planted form of S96, or `sql-error-displaces-savepoint`, in seven or eight minutes each on a busy machine. It runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup.
+- The simulator runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup. It still allows `XX001` from a projection after a repair of one file, and `YD003` at a `FETCH`.
 - `mending_stalls_both_archives` can fail on a busy machine. [It waits for about a thousand requests in a row](../mending-short-parts.md).
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
