@@ -30,6 +30,7 @@ With no script that fails:
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
 - No ageing run has passed. A projection's memory levels off near 1 GB once its cache is full, which is over twice its live heap. [The journal](../ageing.md#memory) has the trace, and two trials against a log replica's peak at each trim.
 - The simulator runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup. It still allows `XX001` from a projection after a repair of one file, and `YD003` at a `FETCH`.
+- In a trial of `waits_for_hung_archive` with every full projection killed, the cache stayed on the hanging archive for over a minute, in one run of four. That was not traced. The script itself kills only the publisher, and passed eight runs of eight.
 - `mending_stalls_both_archives` can fail on a busy machine. [It waits for about a thousand requests in a row](../mending-short-parts.md).
 - Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.

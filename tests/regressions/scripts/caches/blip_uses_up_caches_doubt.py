@@ -45,13 +45,19 @@ def check() -> list[str]:
             for piece in (caches.archive / "store").iterdir():
                 if (size := piece.stat().st_size) > 1 << 20:
                     piece.write_bytes(os.urandom(size))
+            spoiled = caches.report(cache)["snapshot_position"]
+            # A peer that happened to flush at the publisher's positions would lend the same file.
+            c.pause("proj2", "proj3")
             assert scan() == "YD003"
+            c.resume("proj2", "proj3")
+
+            def is_mended() -> bool:
+                return scan() == "ok" and caches.report(cache)["snapshot_position"] > spoiled
+
             try:
-                wait_for("an answer", lambda: scan() == "ok", SECONDS)
+                wait_for("an answer from a new snapshot", is_mended, SECONDS)
             except TimeoutError:
-                return [
-                    f"after {SECONDS} s a scan gets {scan()}: {caches.report(cache)['problem']}"
-                ]
+                return [f"after {SECONDS} s a scan gets {scan()}: {caches.report(cache)}"]
         return []
 
 
