@@ -285,3 +285,24 @@ The third reading saw some before they landed, and these rows judge their final 
 | `BRIEF_LOCKER_SECONDS` | No | Only a new name, so still **weaker than P19** | As above |
 | `idle_locks_stall_leader` | It had lost a case | Stricter | Keep |
 | `monitored.rs`, `company.rs`, `catalogs.rs`, `waiting.rs`, `runtimes.rs`, `spares.rs`, `need.rs`, `overload.rs`, `awake.rs`, and the store's `cleanup.rs` | No | Additions | Keep |
+
+## A cache's script that failed in CI
+
+The CI run of `b28e1a75` failed one of its 1,087 scripts, `caches/blip_uses_up_caches_doubt`. After the snapshot was spoiled, its second `assert scan() == "YD003"` got an answer.
+The change's author then counted about 800 `peer_fetches` in such a scan. In 6 of 9 trials, `proj2` and `proj3` held a run file identical to the publisher's, and exactly those trials failed, on 0.7.0 and on an earlier build alike.
+A tester, a model, that did not write the change read it and the cache's code, and made the runs below on the release build of 0.7.0.
+
+| Change | Was the old check wrong? | Is the new one as strict as the promise? | Narrowest form |
+|---|---|---|---|
+| `blip_uses_up_caches_doubt`, `6edb4005`: the peers are paused for the scan that meets the damage, and the cache must then rest on a later snapshot | Yes. It took for granted that only the dead publisher had the file. A file is named by its contents, and a cache may fetch it from any peer and checks what comes. No promise requires an error there | Stricter. Both `YD003` assertions, the workload and the 30 s are kept. An answer alone no longer passes, which matters because a resumed peer could give one with no repair | Keep. Like the old one, it does not compare the scan's rows |
+
+| Run | Result |
+|---|---|
+| The new script, and with `CONTROL=1` | Both passed, once each |
+| The old script's scan, with the run files compared, three times | Twice both peers had the publisher's file, and the scan was answered. Once only `proj3` had it, and the scan got `YD003`, so a cache need not find the one peer that has a file |
+| The new script, with the run files compared, three times | All passed, once with both peers holding the file and twice with neither |
+| The new script, printing the second error | It names the archive's piece as "damaged or cut short", so it is the damage and not the paused peers. The snapshot then moved from position 22 to 37 |
+| The same faults with no scan, so that the cache reports nothing | After 35 s the snapshot was still at position 27. So nothing but the cache's report satisfies the new condition in time |
+
+A cache that never reports the damage, as in [H48](bugs/H48-cache-does-not-come-back.md), would therefore fail the script. That follows from the last run and from `ask_for_successor`. No build with that bug was run.
+[The manual](../docs/caches.md#reading) shared the script's mistake, since it said that a projection which wrote its own files has none of the snapshot's. It is corrected.
