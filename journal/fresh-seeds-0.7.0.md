@@ -60,3 +60,68 @@ Most failures with SQL needed a result to wait for over a second. So 3,579 more 
 | 1174733434513282 | **Open, and not traced.** A query of the past under a policy got `42501` with no cause that the check knows |
 
 The usual seeds can meet those last two kinds too, but much more seldom.
+
+## The release's campaign
+
+It ran once, on the release's binary, whose code is that of b28e1a75. **Five of 40,000 seeds failed, so the goal that all pass is missed.** None of the five is a lost write, a wrong answer or a leak.
+The code was frozen, so neither the system nor a check was changed, and all five still fail. A tester, a model, traced them.
+
+Each range ran from its own start plus 12410141300, with no seed left out.
+
+| Range | First seed | Ran | Passed | Failed |
+|---|---|---|---|---|
+| Plain | 12410141300 | 14,000 | 14,000 | 0 |
+| Witnesses | 1012410141300 | 1,500 | 1,500 | 0 |
+| Caches | 5012410141300 | 300 | 300 | 0 |
+| Broken links | 7012410141300 | 800 | 800 | 0 |
+| Sites | 9012410141300 | 400 | 399 | 1 |
+| Repairs | 11012410141300 | 800 | 800 | 0 |
+| Excuses | 60012410141300 | 700 | 700 | 0 |
+| Archives | 100012410141300 | 1,500 | 1,500 | 0 |
+| **Without SQL** | | **20,000** | **19,999** | **1** |
+| SQL | 1000012410141300 | 13,000 | 12,996 | 4 |
+| SQL, while records of reads leave | 2000012410141300 | 6,700 | 6,700 | 0 |
+| SQL on a trimmed log | 3000012410141300 | 300 | 300 | 0 |
+| **With SQL** | | **20,000** | **19,996** | **4** |
+
+No seed met R150 or missed the bound on catching up. That does not close either, since each had been seen only once in 1,620 seeds with archives.
+
+| Seed | At fault | Kind |
+|---|---|---|
+| 1000012410144367 | The system, R153 | A needless refusal of one statement, in a transaction that had to fail |
+| 1000012410149083 | The check, and R153 | A rightful refusal, in an earlier statement's place |
+| 1000012410145977 | The check | A cautious refusal, sooner than the check allows |
+| 1000012410153894 | The system, R154 | A rightful refusal with the wrong code |
+| 9012410141589 | The system, R155 | A missed bound |
+
+### 1000012410144367: a later statement's denial
+
+The clerk pipelined a count of `b`, a join with `a`, and `COMMIT`. The count's result was held for 1.1 s, and meanwhile she lost `SELECT` on `a`. She got "permission denied for table a" in place of the count.
+`Work::check_held` gives one error for all the held statements, and does not say whose it is. So it takes the place of the first, and the read log records the refusal against that statement. Giving the results before the denied one would end this.
+
+Real processes of 0.7.0 and 0.6.0 do the same. Send `BEGIN`, and then execute a query of `b` with no Sync. Revoke `a`, wait 1.3 s, and send a query of `a`. After a wait of only 0.2 s, the error is in its right place.
+
+### 1000012410149083: `40000` for a withheld error
+
+The clerk sent an `INSERT`, a `RELEASE`, and an `UPDATE` that would take a 1 below the limit of 0. The answer took 1.7 s, while the request's id was being reserved, and a policy was altered meanwhile.
+The manual withholds such an error. The `42501` took the place of the `INSERT`, as in R153, and so cost the `RELEASE`, which makes it `40000`. The check knows no cause for that code at all, as in two seeds of the stress run.
+The trace shows the wait, the change of policy and the `42501`. That the `UPDATE`'s error was the one withheld is inferred from the rows and the source.
+
+### 1000012410145977: an error behind a long result
+
+The clerk fetched a row of 270 kB, and then inserted a key that was taken. A policy was altered before the answer left, 65 ms after the request, and she got `42501` in place of `23505`.
+`clear_output` checks all that follows the first 256 KiB of output, however soon it leaves. The check allows a withheld error only after a second, and the manual too names only that case.
+This cause is read from the source, and was not confirmed on real processes.
+
+### 1000012410153894: the horizon passes a repeat
+
+An earlier try had read a view that filters, and had then failed with `42501`. The repeat was given the stored rows. The horizon then passed them, and its next statement got `40001`.
+The stored rows are rightly withheld by then, and it seems that the transaction runs again and takes that for a changed result. The manual gives `42501`.
+
+Real processes of 0.7.0 and 0.6.0 do the same, and the next try gets `42501`. With a view that does not filter, the repeat gets its first error. If the first try had committed, the repeat rightly gets `40003`, and the row is written once.
+
+### 9012410141589: 19 feeds on one replica
+
+Of 48 projections that are paused at random, no replica may feed more than 18 for over a tenth of the time. One fed 19 for 1.3 s of the 10.
+It had its full share of 16 when three more came to it from the leader, within 150 ms. The suspicion, which is not confirmed, is that they chose by old counts and then had no reason to leave.
+Real processes have [missed the same bound](../docs/performance.md).

@@ -7,10 +7,11 @@
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
 | H43 | Designs were weighed, and none was built |
-| R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. [The last campaign](../fresh-seeds-0.7.0.md) lists the seeds that are still open. Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
+| R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. [The last campaigns](../fresh-seeds-0.7.0.md) list the seeds that are still open. Four of the release's 20,000 with SQL fail, and no check was changed for them. Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
 | R150 | Nothing. [Its file](R150-trims-by-replaced-settings.md) says what would help |
 | R151 | Nothing. Each list would have to be matched to the key that signed it, at every level of a chain |
 | R152 | Nothing. It was found by reading the examples |
+| R153, R154, R155 | Nothing. [The release's seeds](../fresh-seeds-0.7.0.md#the-releases-campaign) found them after the code was frozen. R153 and R154 are in 0.6.0 too |
 | R143 | Nothing. It is in 0.6.0 too. Storing a digest of the rows that were looked up would end it, and the simulator's allowance for it |
 | R144, R145, R146 | Nothing |
 | R147 | Nothing. [Its file](R147-synced-read-waits-for-claim.md) weighs refusing clients until the claim has committed. It can fail `stale-after` in a storm, whose rule was left strict |
@@ -32,5 +33,5 @@ With no script that fails:
 - The simulator runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup. It still allows `XX001` from a projection after a repair of one file, and `YD003` at a `FETCH`.
 - In a trial of `waits_for_hung_archive` with every full projection killed, the cache stayed on the hanging archive for over a minute, in one run of four. That was not traced. The script itself kills only the publisher, and passed eight runs of eight.
 - `mending_stalls_both_archives` can fail on a busy machine. [It waits for about a thousand requests in a row](../mending-short-parts.md).
-- Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 still does, mostly with caches.
+- Promise 5's bound was missed twice in six healings of a saturated link: see the `promises5` tester in [the leads](../leads.md). [Two seeds that missed it](two-seeds-missed-catch-up.md) are traced. About one fresh seed in 1,700 did before R149 was fixed, mostly with caches. None of the release's 20,000 did, but only 300 of those had caches.
 - [R8](R8-old-leads.md) and the [first](../promise-check-0.6.0-first.md#leads), [second](../promise-check-0.6.0-second.md#leads), [third](../promise-check-0.6.0-third.md#leads) and [last](../promise-check-0.6.0.md#leads) checks list faults that were seen once, and each bug's own file says what its fix leaves.
