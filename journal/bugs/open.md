@@ -6,6 +6,7 @@
 |---|---|
 | W11, a lone replica's stale folder | After a reboot no fix is possible. `status` and `up` say so |
 | H44, H47, H48, H63, H67, H68, R81, R83, R91, R125, R128 | Each is what a fix left. Its file has the reason |
+| S103 | S99 and S101 each narrowed what a monitor sees. This is what they left, and a tester, a model, found it. Showing no alias at all would end the kind |
 | H43 | Designs were weighed, and none was built |
 | R131 | [The traced causes](R131-checks-and-a-late-ping.md) are fixed. [The last campaigns](../fresh-seeds-0.7.0.md) list the seeds that are still open. Four of the release's 20,000 with SQL fail, and no check was changed for them. Seed 60228118100401 of [the excuse](../excuse.md) failed the check of entry times |
 | R150 | Nothing. [Its file](R150-trims-by-replaced-settings.md) says what would help |
