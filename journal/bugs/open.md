@@ -29,6 +29,7 @@ With no script that fails:
 
 - In [the first run past a billion entries](../large-runs.md), a projection sent its clients away for a second. Two locks that can cause that are mended, and others like them remain.
 - `readers()` of a record younger than the horizon timed out [among 100 million reads](../large-runs.md). The cause is only read from the code.
+- [Four timed scripts failed once each](../release-0.7.0.md#the-timed-scripts-that-failed) at the release of 0.7.0, and were not traced.
 - On crowded machines, two timed scripts failed once each: `used_spaces_stall_projections`, which [did not recur](../timed-scripts.md), and `upgrade_sleeps_after_outage`, at 8.6 s against 8.
 - No ageing run has passed. A projection's memory levels off near 1 GB once its cache is full, which is over twice its live heap. [The journal](../ageing.md#memory) has the trace, and two trials against a log replica's peak at each trim.
 - The simulator runs with the later flushes of a burst switched off, since `third-failure` otherwise does not reach its cleanup. It still allows `XX001` from a projection after a repair of one file, and `YD003` at a `FETCH`.
